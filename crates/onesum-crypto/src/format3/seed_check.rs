@@ -9,7 +9,7 @@ use super::link::{
     Columns, FOLD_COUNT, GAMMA_COUNT, LinkResidues, add_packed_integers, compute_syndrome_shares,
     write_biased_combination,
 };
-use super::ring::sum_products;
+use super::ring::{Degree, sum_products};
 use super::round::Round;
 use super::seeds::CheckedSeeds;
 use super::shares::Share;
@@ -18,10 +18,15 @@ use super::{collect_buffer, draw_randomness};
 use crate::buffer::Buffer;
 use crate::constant_time::declassify_choice;
 use crate::keystream::Keystream;
-use crate::modular::add_products;
+use crate::modular::{add_products, scale_residues};
 use crate::prime::Prime;
 use crate::simd::dispatch;
-use crate::tile::{TILE_LENGTH, Tile};
+use crate::tile::{RESIDUE_BITS, TILE_LENGTH, Tile};
+
+/// The primes that determine the integers of `c * k(1 / X)`. Their product is about 2^120. By the
+/// Cauchy-Schwarz inequality, those integers are below 2^115 while `c` and `k` are within twice their
+/// expected norms, which no choice of seeds changes.
+const BASIS_LENGTH: usize = 4;
 
 /// Makes a coefficient of one seed's key nonnegative.
 const KEY_BIAS: u32 = 64;
@@ -40,7 +45,7 @@ struct Fold {
     block_weights: Buffer<u32>,
     /// For each seed that the replica holds.
     seed_weights: Buffer<u32>,
-    /// The scaled evaluations of `sum(block_weights[b] * a_b)`, by prime.
+    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by prime.
     polynomials: Buffer<u32>,
 }
 
@@ -81,10 +86,14 @@ impl SeedChecker {
                     );
                 }
             }
+            let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
             for fold in &mut folds {
+                let polynomial = &mut fold.polynomials[range.clone()];
+                scale_residues(prime, polynomial, inverse_length);
                 layout
                     .degree
-                    .scale_evaluations(prime, &mut fold.polynomials[range.clone()]);
+                    .get_twiddles(prime)
+                    .transform_inverse(polynomial);
             }
         }
         Self {
@@ -158,6 +167,9 @@ impl SeedChecker {
     }
 
     /// Whether each of `claims` is `<c_i, a_b * k_j>`. `key_tiles` are by stripe and then by seed.
+    ///
+    /// The combined value equals `<c * k(1 / X), a>`. That product is the same for every prime, so it
+    /// is computed once, over the integers.
     fn are_projections_correct(
         &self,
         columns: &Columns,
@@ -168,24 +180,25 @@ impl SeedChecker {
             &self.round.layout,
             self.round.layout.degree.coefficient_count(),
         );
-        let (mut mask, mut combined_columns) =
-            (Buffer::new(length), Buffer::new(layout.run_length()));
-        let mut differences = 0;
+        let basis = &layout.degree.list_primes()[..BASIS_LENGTH];
+        let modulus: i128 = basis.iter().map(|prime| i128::from(prime.value)).product();
+        let factors = Vec::from_iter(
+            basis
+                .iter()
+                .map(|prime| modulus / i128::from(prime.value))
+                .chain([-modulus]),
+        );
+        let (mut terms, mut differences) = (Buffer::new(factors.len() * length), 0);
         for fold in &self.folds {
-            let seed_weights =
-                collect_buffer(fold.seed_weights.iter().map(|weight| i128::from(*weight)));
+            fold.write_correlation(layout.degree, columns, key_tiles, &mut terms);
+            let rows: [_; BASIS_LENGTH + 1] =
+                std::array::from_fn(|index| &terms[index * length..][..length]);
             for (&prime, polynomial) in layout.primes().iter().zip(fold.polynomials.chunks(length))
             {
-                write_biased_combination(prime, key_tiles, KEY_BIAS, &seed_weights, &mut mask);
-                layout
-                    .degree
-                    .get_twiddles(prime)
-                    .transform_forward(&mut mask);
-                layout
-                    .degree
-                    .multiply_polynomials(prime, &mut mask, polynomial);
-                columns.write_residues(prime, &fold.gamma_weights, &mut combined_columns);
-                let [product] = sum_products([&mask], &combined_columns);
+                let products = sum_products(rows, polynomial).into_iter().zip(&factors);
+                let product: i128 = products
+                    .map(|(product, factor)| product * i128::from(prime.reduce(*factor)))
+                    .sum();
                 differences |= prime.reduce_secret(product - fold.combine_claims(prime, claims));
             }
         }
@@ -194,6 +207,47 @@ impl SeedChecker {
 }
 
 impl Fold {
+    /// Writes a row of CRT terms `t` for each prime `q` of the basis, and then a row of quotients.
+    /// With `Q` the basis's product, `c * k(1 / X)` is `sum(t * Q / q) - quotient * Q`.
+    fn write_correlation(
+        &self,
+        degree: Degree,
+        columns: &Columns,
+        key_tiles: &[Tile],
+        rows: &mut [u32],
+    ) {
+        let (basis, length) = (
+            &degree.list_primes()[..BASIS_LENGTH],
+            degree.coefficient_count(),
+        );
+        let seed_weights =
+            collect_buffer(self.seed_weights.iter().map(|weight| i128::from(*weight)));
+        let (terms, last_row) = rows.split_at_mut(BASIS_LENGTH * length);
+        for (&prime, terms) in basis.iter().zip(terms.chunks_mut(length)) {
+            let (key, twiddles) = (&mut *last_row, degree.get_twiddles(prime));
+            write_biased_combination(prime, key_tiles, KEY_BIAS, &seed_weights, key);
+            twiddles.transform_forward(key);
+            // Reversing the evaluations replaces each point by its inverse.
+            dispatch!(|_simd| key.reverse());
+            scale_residues(prime, key, prime.compute_crt_factor(basis, length, 0));
+            columns.write_residues(prime, &self.gamma_weights, terms);
+            twiddles.transform_forward(terms);
+            degree.multiply_polynomials(prime, terms, key);
+        }
+        // `sum(t / q)` is within 2^-5 of the quotient, and each `q` is within 0.3% of 2^30.
+        dispatch!(|_simd| {
+            last_row.fill(1 << (RESIDUE_BITS - 2));
+            for terms in terms.chunks(length) {
+                for (sum, term) in last_row.iter_mut().zip(terms) {
+                    *sum += term >> 1;
+                }
+            }
+            for sum in last_row.iter_mut() {
+                *sum >>= RESIDUE_BITS - 1;
+            }
+        });
+    }
+
     /// Returns the weighted sum of the `claims` modulo `prime`, which is below 2^63.
     fn combine_claims(&self, prime: Prime, claims: &[LinkResidues]) -> i128 {
         let weigh_block = |(residues, block_weight): (&LinkResidues, &u32)| {

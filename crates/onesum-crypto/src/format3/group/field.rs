@@ -19,7 +19,7 @@ pub(crate) const SUBTRACTION_BIAS: [u64; 5] = {
 pub(crate) trait Field: Copy {
     fn splat(element: &Element) -> Self;
     fn add(self, other: Self) -> Self;
-    /// `other` is a product, or the sum of two products.
+    /// `other` is a product. For an [`Element`], it may be the sum of two products.
     fn subtract(self, other: Self) -> Self;
     fn multiply(self, other: Self) -> Self;
     fn square(self) -> Self;
@@ -225,6 +225,10 @@ fn raise_all_to_root_exponent(elements: &mut [Element]) {
     #[cfg(target_arch = "x86_64")]
     if let Some(ifma) = super::ifma::Ifma::detect() {
         return ifma.raise_all_to_root_exponent(elements);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx2) = super::avx2::Avx2::detect() {
+        return avx2.raise_all_to_root_exponent(elements);
     }
     for element in elements {
         *element = raise_to_root_exponent(*element);

@@ -14,7 +14,7 @@ use bytemuck::{Pod, Zeroable};
 use super::field::{
     Element, Field, HALF, LIMB_MASK, ONE, SUBTRACTION_BIAS, raise_to_root_exponent,
 };
-use super::multiscalar::Multiples;
+use super::multiscalar::{Multiples, sum_in_lanes};
 use super::point::{Addend, Point};
 use crate::buffer::Buffer;
 use crate::simd::{Backend, InstructionSet};
@@ -46,35 +46,17 @@ impl Ifma {
         sums: &mut [Point],
     ) {
         let mut buckets = Buffer::new(max_digit + 1);
-        // SAFETY: `self` proves that the processor has AVX-512 IFMA.
-        sum_in_lanes(digits, sums, |rows| unsafe {
-            sum_buckets(table, rows, &mut buckets)
+        sum_in_lanes::<LANE_COUNT>(digits, sums, |rows| {
+            // SAFETY: `self` proves that the processor has AVX-512 IFMA.
+            bytemuck::cast(unsafe { sum_buckets(table, rows, &mut buckets) })
         });
     }
 
     pub fn sum_multiples(self, table: &[Multiples], digits: &[i16], sums: &mut [Point]) {
-        // SAFETY: `self` proves that the processor has AVX-512 IFMA.
-        sum_in_lanes(digits, sums, |rows| unsafe { sum_multiples(table, rows) });
-    }
-}
-
-/// Runs `sum_rows` on eight rows of `digits` at a time. Spare lanes repeat a row.
-fn sum_in_lanes(
-    digits: &[i16],
-    sums: &mut [Point],
-    mut sum_rows: impl FnMut([&[i16]; LANE_COUNT]) -> Point<Lanes>,
-) {
-    let row_length = digits.len() / sums.len();
-    for (digits, sums) in digits
-        .chunks(LANE_COUNT * row_length)
-        .zip(sums.chunks_mut(LANE_COUNT))
-    {
-        let rows =
-            std::array::from_fn(|lane| &digits[lane % sums.len() * row_length..][..row_length]);
-        let coordinates: [[[u64; LANE_COUNT]; 5]; 4] = bytemuck::cast(sum_rows(rows));
-        for (lane, sum) in sums.iter_mut().enumerate() {
-            *sum = Point(coordinates.map(|limbs| Element(limbs.map(|lanes| lanes[lane]))));
-        }
+        sum_in_lanes::<LANE_COUNT>(digits, sums, |rows| {
+            // SAFETY: `self` proves that the processor has AVX-512 IFMA.
+            bytemuck::cast(unsafe { sum_multiples(table, rows) })
+        });
     }
 }
 

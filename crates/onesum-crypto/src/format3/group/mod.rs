@@ -3,6 +3,8 @@
 //! It serves only commitments and proofs. journal/public-norm-proof.md has its gain over that crate,
 //! and the tests compare the two on every backend.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod ifma;

@@ -2,6 +2,8 @@
 
 use std::hint::black_box;
 
+#[cfg(target_arch = "x86_64")]
+use super::avx2::Avx2;
 use super::field::{Element, Field, HALF, ZERO};
 #[cfg(target_arch = "x86_64")]
 use super::ifma::Ifma;
@@ -45,15 +47,19 @@ pub(crate) fn sum_buckets(table: &[Addend], digits: &[i16], max_digit: usize) ->
         ifma.sum_buckets(table, digits, max_digit, &mut sums);
         return sums;
     }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx2) = Avx2::detect() {
+        avx2.sum_buckets(table, digits, max_digit, &mut sums);
+        return sums;
+    }
     let table = Vec::from_iter(table.iter().map(saturate_elements));
     let mut buckets = Buffer::new(max_digit + 1);
     for (sum, digits) in sums.iter_mut().zip(digits.chunks_exact(table.len())) {
-        *sum = dispatch!(|_simd| sum_row_buckets(&table, digits, &mut buckets));
+        *sum = sum_row_buckets(&table, digits, &mut buckets);
     }
     sums
 }
 
-#[inline(always)]
 fn sum_row_buckets(
     table: &[[Saturated; 4]],
     digits: &[i16],
@@ -167,13 +173,17 @@ fn sum_multiples(table: &[Multiples], digits: &[i16]) -> Buffer<Point> {
         ifma.sum_multiples(table, digits, &mut sums);
         return sums;
     }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx2) = Avx2::detect() {
+        avx2.sum_multiples(table, digits, &mut sums);
+        return sums;
+    }
     for (sum, digits) in sums.iter_mut().zip(digits.chunks_exact(table.len())) {
-        *sum = dispatch!(|_simd| sum_row_multiples(table, digits));
+        *sum = sum_row_multiples(table, digits);
     }
     sums
 }
 
-#[inline(always)]
 fn sum_row_multiples(table: &[Multiples], digits: &[i16]) -> Point {
     let mut sum = Point(saturate_elements(&IDENTITY.0));
     for (multiples, digit) in table.iter().zip(digits) {
@@ -207,6 +217,28 @@ fn sum_row_multiples(table: &[Multiples], digits: &[i16]) -> Point {
         );
     }
     Point(sum.0.map(Saturated::to_element))
+}
+
+/// Runs `sum_rows` on `LANE_COUNT` rows of `digits` at a time. Spare lanes repeat a row. `sum_rows`
+/// returns words by coordinate, limb and lane.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn sum_in_lanes<const LANE_COUNT: usize>(
+    digits: &[i16],
+    sums: &mut [Point],
+    mut sum_rows: impl FnMut([&[i16]; LANE_COUNT]) -> [[[u64; LANE_COUNT]; 5]; 4],
+) {
+    let row_length = digits.len() / sums.len();
+    for (digits, sums) in digits
+        .chunks(LANE_COUNT * row_length)
+        .zip(sums.chunks_mut(LANE_COUNT))
+    {
+        let coordinates = sum_rows(std::array::from_fn(|lane| {
+            &digits[lane % sums.len() * row_length..][..row_length]
+        }));
+        for (lane, sum) in sums.iter_mut().enumerate() {
+            *sum = Point(coordinates.map(|limbs| Element(limbs.map(|lanes| lanes[lane]))));
+        }
+    }
 }
 
 /// `mask` is zero or all ones.

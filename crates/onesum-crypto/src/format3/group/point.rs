@@ -26,7 +26,8 @@ impl<F: Field> Point<F> {
     fn from_products(minus: F, plus: F, cross: F, z: F) -> Self {
         let (e, f) = (plus.subtract(minus), z.subtract(cross));
         let (g, h) = (z.add(cross), plus.add(minus));
-        Self([e.multiply(f), g.multiply(h), f.multiply(g), e.multiply(h)])
+        // `f` has the largest limbs, so it is always the first factor.
+        Self([f.multiply(e), g.multiply(h), f.multiply(g), e.multiply(h)])
     }
 
     /// Adds the first three elements of an [`Addend`], with seven multiplications.

@@ -1,4 +1,4 @@
-//! The field on four 64-bit words, for sums of points without IFMA: 21 multiplications instead of 25.
+//! The field on four 64-bit words, for sums of points without vector instructions: 21 multiplications instead of 25.
 
 use bytemuck::{Pod, Zeroable};
 
