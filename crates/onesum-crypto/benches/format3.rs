@@ -106,6 +106,12 @@ fn run_device(round: &Round, keys: &[RoundSecretKey], values: &[i32]) -> Outcome
         "Device, with {} field multiplications for its rows",
         table.count_multiplications()
     );
+    if layout.scalar_count() > 0 {
+        let floats = Vec::from_iter(values.iter().map(|value| *value as f32));
+        measure("rotate", RUN_COUNT, || {
+            Rotation::new(layout, &[5; 32]).rotate_update(&floats)
+        });
+    }
     let pool = [measure("commit rows", RUN_COUNT, || {
         CommittedUpdate::new(&table, values, &[], &[3; 32])
     })?];

@@ -4,7 +4,7 @@
 //! | Role | Steps |
 //! |---|---|
 //! | Everyone | [`Layout`] for each task, [`Round`], [`UploadId`] |
-//! | Device | [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
+//! | Device | [`Rotation`] for floats, [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
 //! | Aggregator | [`Proof`], [`BodyValidator`], [`MaskedSum`] |
 //! | Replica, before a receipt | [`CheckedSeeds`], [`ExpandedProof`], [`SeedChecker`], [`BatchVerifier`] or [`RowSums::add_member`] |
 //! | Replica, for a release | [`Header::from_bytes`], [`CheckedSeeds`], [`ReplicaSum`] |
@@ -84,6 +84,7 @@ mod release;
 mod result;
 mod rice;
 mod ring;
+mod rotation;
 mod round;
 mod row_sums;
 mod rows;
@@ -112,6 +113,7 @@ pub use result::{
     verify_result,
 };
 pub use ring::Degree;
+pub use rotation::Rotation;
 pub use round::{Round, UploadId};
 pub use row_sums::RowSums;
 pub use seed_check::SeedChecker;

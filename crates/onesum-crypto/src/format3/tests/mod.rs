@@ -6,5 +6,6 @@ mod layouts;
 mod links;
 mod proofs;
 mod results;
+mod rotations;
 mod rounds;
 mod seeds;
