@@ -217,23 +217,27 @@ pub(crate) fn add_scaled(sums: &mut [u64; TILE_LENGTH], values: &Tile, factor: u
 /// The bits of one slot, or of the noise. The width is at most 64.
 #[derive(Clone, Copy)]
 pub(crate) struct Field {
-    pub start: u32,
-    pub width: u32,
+    start: u32,
+    width: u32,
 }
 
 fn list_fields(layout: &Layout) -> Vec<Field> {
-    let widths =
-        std::iter::repeat_n(layout.slot_bits, layout.slot_count).chain([layout.noise_bits()]);
-    widths
-        .zip(0..)
-        .map(|(width, index)| Field {
-            start: index * layout.slot_bits,
-            width,
-        })
-        .collect()
+    Field::list_all(layout.slot_count, layout.slot_bits, layout.noise_bits())
 }
 
 impl Field {
+    /// Returns the field of each slot, and then that of the noise.
+    pub fn list_all(slot_count: usize, slot_bits: u32, noise_bits: u32) -> Vec<Self> {
+        let widths = std::iter::repeat_n(slot_bits, slot_count).chain([noise_bits]);
+        widths
+            .zip(0..)
+            .map(|(width, index)| Self {
+                start: index * slot_bits,
+                width,
+            })
+            .collect()
+    }
+
     pub fn sign_position(self) -> u32 {
         self.start + self.width - 1
     }

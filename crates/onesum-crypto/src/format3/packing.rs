@@ -15,16 +15,8 @@ use crate::tile::{MAX_TERM_COUNT, RESIDUE_BITS, RESIDUE_MASK, TILE_LENGTH, Tile,
 /// Holds any noise value that a proof permits. The modulus leaves at least 19 bits above the slots.
 const NOISE_BITS: u32 = 16;
 
-/// Returns the field of each slot, and then that of the noise.
 fn list_fields(layout: &Layout) -> Vec<Field> {
-    let widths = std::iter::repeat_n(layout.slot_bits, layout.slot_count).chain([NOISE_BITS]);
-    widths
-        .zip(0..)
-        .map(|(width, index)| Field {
-            start: index * layout.slot_bits,
-            width,
-        })
-        .collect()
+    Field::list_all(layout.slot_count, layout.slot_bits, NOISE_BITS)
 }
 
 fn compute_bias(fields: &[Field]) -> BigUint {

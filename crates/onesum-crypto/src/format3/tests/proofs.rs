@@ -348,3 +348,29 @@ fn a_proof_fails_for_another_device_envelope_descriptor_model_or_layout() {
     verifier.add_proof(&ExpandedProof::new(upload.parse_proof()));
     assert_eq!(verifier.finalize().invalid_indexes, [0]);
 }
+
+#[test]
+fn a_proof_with_every_field_at_its_maximum_is_refused_by_every_role() {
+    let fixture = Fixture::with_short_rows();
+    let upload = fixture.build_valid_upload(0).alter_proof(|proof| {
+        proof.range_values.fill((1 << 112) - 1);
+        proof.masked_integers.fill([u64::MAX; 3]);
+        for (index, residues) in proof.link_shares.iter_mut().enumerate() {
+            residues.fill(fixture.layout.get_tile_prime(index).value - 1);
+        }
+        for share in &mut proof.syndrome_shares {
+            *share = std::array::from_fn(|index| if index == 16 { 0xff } else { 0 });
+        }
+        proof.fingerprints.fill(to_words(-Scalar::ONE));
+        proof.opening.fill(to_words(-Scalar::ONE));
+    });
+    let seeds = [1, 0, 0, 0].map(|index| Some(Rejection::Fingerprint(index)));
+    assert_eq!(
+        fixture.collect_verdicts(&upload),
+        Verdicts {
+            body: Some(Rejection::Link),
+            is_proof_valid: false,
+            seeds
+        }
+    );
+}

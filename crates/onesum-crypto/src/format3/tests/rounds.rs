@@ -166,8 +166,10 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
         );
         let spread_norm =
             |count: usize| (u128::from(3 * layout.run_bound).pow(2) / count as u128).isqrt() as i64;
-        // One value makes the message largest. `T` equal values make the most carries.
-        for (nonzero_count, sign) in [(1, 1), (1, -1), (layout.syndrome_length.max(2), 0)] {
+        let carry_count = (u128::from(6 * u64::from(task.max_clients) * layout.run_bound).pow(2)
+            >> (2 * layout.slot_bits)) as usize;
+        // One value makes the message largest. Sums of just over half a slot make the most carries.
+        for (nonzero_count, sign) in [(1, 1), (1, -1), (carry_count.max(2), 0)] {
             let sample_run = |_| {
                 let mut run = vec![0; layout.run_length()];
                 run[..nonzero_count].fill_with(|| {
@@ -357,5 +359,30 @@ fn checkpoints_and_row_sums_decode_to_the_same_sum_or_are_refused() {
     assert_eq!(
         RowSums::new(layout).add_member(&header, &row_sums),
         Err(Rejection::Damaged)
+    );
+}
+
+/// The format's bytes are the same on every processor, and change only on purpose.
+#[test]
+fn an_upload_and_its_result_have_pinned_digests() {
+    let fixture = Fixture::with_short_rows();
+    let values = Vec::from_iter((0..fixture.values.len() as i32).map(|index| index % 101 - 50));
+    let upload = fixture.build_upload(0, &fixture.commit_values(&values), |_| ());
+    let result = fixture.sum_uploads(std::slice::from_ref(&upload)).unmask();
+    let digests = [
+        &upload.envelopes.concat(),
+        &upload.proof,
+        &upload.body,
+        &result.bytes,
+    ]
+    .map(|bytes| hex::encode(&blake3::hash(bytes).as_bytes()[..8]));
+    assert_eq!(
+        digests,
+        [
+            "6b62e5d53503304c",
+            "0f8280e0aa50595c",
+            "de0314be95b37e73",
+            "192072f9f143ec7d"
+        ]
     );
 }
