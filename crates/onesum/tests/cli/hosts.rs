@@ -147,6 +147,7 @@ fn invalid_hosts_files_write_nothing() {
         ("host-d", "../d", 2, "host name"),
         ("zone = \"a\"", "zone = \"a b\"", 1, "invalid zone \"a b\""),
         ("zone = \"a\"", "", 2, "host host-a has no zone"),
+        ("zone = \"d\"", "zone = \"A\"", 2, "differ only in case"),
         ("zone = \"d\"", "", 2, "host host-g has no zone"),
         (
             "192.0.2.2",

@@ -226,7 +226,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
-    wait_until_unready(&service, 0, "the task uses another ledger").await;
+    wait_until_unready(&service, 0, "in an earlier epoch than the ledger").await;
     service.expect_operator_failure("close 1000001", "replica");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");
