@@ -82,7 +82,7 @@ impl Participant {
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(step);
         }
-        cursor.record_error(error, retry_after, self.limits)?;
+        cursor.record_error(error, retry_after)?;
         Ok(self.request_schedule(&cursor))
     }
 

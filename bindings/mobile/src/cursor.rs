@@ -1,14 +1,19 @@
-//! A transfer's position, and the choice of the next URL and delay after a failure.
+//! A transfer's position, which drives a [`RetryPolicy`] one request at a time.
 //!
 //! The cursor is the request's id, so it survives the process without a write to disk. Nothing that
 //! correctness needs is in it: losing it costs one lookup.
+//!
+//! A phone may be suspended for any time, so a transfer ends after a number of failures instead of a timeout.
+//! The policy's time counts only the delays, and those grow so that this number lasts for minutes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use onesum_client::{AbsenceClaim, ClientError, RequestError};
-use onesum_protocol::api::ErrorCode;
+use onesum_client::{
+    CacheFallback, ClientError, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER, RequestError, RetryPolicy,
+    UnconfirmedReply, add_jitter,
+};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
@@ -20,37 +25,23 @@ use crate::error::Result;
 /// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
 const VERSION: u32 = 4;
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(250);
-const MAX_BACKOFF: Duration = Duration::from_secs(8);
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
 
-/// The backoff doubles once each URL has failed, or this many: more URLs must not shorten a transfer's life.
-const MAX_FAILURES_PER_BACKOFF: u32 = 3;
+/// The pause doubles once each URL has failed, or this many: more URLs must not shorten a transfer's life.
+const MAX_FAILURES_PER_PAUSE: u32 = 3;
 
-/// Half of the default `max_failure_count`, and enough for [`MAX_BACKOFF`].
+/// Half of the default `max_failure_count`, and enough for [`MAX_PAUSE`].
 const MAX_OVERLOAD_FAILURE_COUNT: u32 = 18;
 
-/// About an hour at [`MAX_BACKOFF`]. An outage can keep a round open and its aggregators overloaded.
+/// About an hour at [`MAX_PAUSE`]. An outage can keep a round open and its aggregators overloaded.
 const MAX_OVERLOAD_COUNT: u32 = 400;
 
 /// What a send that broke off is taken to have lost in flight. It bounds the number of tiny advances.
 const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
-/// An aggregator that may hold part of an upload is left only after this many failures.
-const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
-
-/// A transfer turns to the aggregators after this many failures for each cache.
-const FAILURES_PER_CACHE: u32 = 4;
-
-/// A slow failure of a cache counts once for each such interval, so one timeout of 30 s is its last.
-const CACHE_FAILURE_SECONDS: u64 = 7;
-
-/// After caches have passed on this many errors, each aggregator is asked once: the origin may be one unready
-/// node. In a total outage, most requests still go to the caches.
-const MAX_ORIGIN_FAILURE_COUNT: u32 = 8;
-
-/// A minority's absence claim is believed once a URL has made it this often, while the others kept failing.
-const MAX_ABSENCE_CLAIM_COUNT: usize = 7;
+/// The caches get no retry after this many failures, or after one that took [`DEFAULT_RETRY_TIMEOUT`].
+const MAX_CACHE_FAILURE_COUNT: u32 = 8;
 
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,30 +79,31 @@ impl Operation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub(crate) struct Cursor {
     version: u32,
     task_digest: Digest,
     pub(crate) operation: Operation,
-    /// Reduced modulo the number of URLs at each use, since a later process may have fewer.
+    /// Where a new policy starts, modulo the number of URLs.
     url_index: u32,
-    /// Like `url_index`, for the download URLs.
+    /// Versions before 4 have none, and a later process may have other URLs. See [`Self::reset_policies`].
     #[serde(default)]
-    cache_index: u32,
-    /// The failures of caches. An aggregator's error that a cache passed on is not one.
+    aggregators: Option<RetryPolicy>,
     #[serde(default)]
-    cache_failure_count: u32,
+    caches: Option<RetryPolicy>,
+    /// Set while cacheable requests go to the aggregators.
+    #[serde(default)]
+    fallback: Option<CacheFallback>,
+    /// Whether the request with this id went to a cache.
+    #[serde(default)]
+    was_at_cache: bool,
+    /// The sum of the delays since the policies began.
+    #[serde(default)]
+    time: Duration,
     /// Failures since the last progress.
     failure_count: u32,
-    /// The errors that caches passed on, and then those of the aggregators that were asked instead.
+    /// Those at the caches, since the last turn to them.
     #[serde(default)]
-    origin_failure_count: u32,
-    /// The URLs whose latest failure was an invalid reply.
-    #[serde(default)]
-    invalid_url_indexes: BTreeSet<u32>,
-    /// Only version 1 has it.
-    #[serde(default, rename = "invalid_reply_count", skip_serializing)]
-    _invalid_reply_count: u32,
+    cache_failure_count: u32,
     /// The longest prefix of the current body that is known to have been transferred.
     transferred_bytes: u64,
     /// Whether the current URL may hold part of the upload.
@@ -131,15 +123,6 @@ pub(crate) struct Cursor {
     /// a reverted service.
     #[serde(default)]
     pub(crate) rollback: Option<String>,
-    /// The URLs that have confirmed the witness.
-    #[serde(default)]
-    witnessed_url_indexes: Vec<u32>,
-    /// The URL and the kind of each absence claim since the last success.
-    #[serde(default)]
-    absence_claims: Vec<(u32, AbsenceClaim)>,
-    /// The URLs that were left although they answered.
-    #[serde(default)]
-    skipped_url_count: u32,
     /// Whether no earlier request of the upload exists, so none can still be accepted.
     #[serde(default)]
     pub(crate) is_first_request: bool,
@@ -151,7 +134,7 @@ pub(crate) struct Cursor {
     pub(crate) spent_bytes: u64,
     /// The URL's index and the range of the latest send, until a reply shows what arrived of it.
     #[serde(default)]
-    last_send: Option<(u32, Range<u64>)>,
+    last_send: Option<(usize, Range<u64>)>,
     /// Whether the request sends only the last byte, to learn whether the whole body would be refused.
     #[serde(default)]
     pub(crate) is_admission_probe: bool,
@@ -170,29 +153,37 @@ pub(crate) struct Cursor {
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
+    #[serde(skip)]
+    limits: RetryLimits,
 }
 
 /// When a transfer gives up.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RetryLimits {
-    pub(crate) url_count: u32,
-    pub(crate) cache_count: u32,
+    pub(crate) url_count: usize,
+    pub(crate) cache_count: usize,
     pub(crate) max_failure_count: u32,
 }
 
 impl Cursor {
-    pub(crate) fn new(task_digest: Digest, operation: Operation, url_index: u32) -> Self {
-        Self {
+    pub(crate) fn new(
+        task_digest: Digest,
+        operation: Operation,
+        url_index: u32,
+        limits: RetryLimits,
+    ) -> Self {
+        let mut cursor = Self {
             version: VERSION,
             task_digest,
             operation,
             url_index,
-            cache_index: url_index,
-            cache_failure_count: 0,
+            aggregators: None,
+            caches: None,
+            fallback: None,
+            was_at_cache: false,
+            time: Duration::ZERO,
             failure_count: 0,
-            origin_failure_count: 0,
-            invalid_url_indexes: BTreeSet::new(),
-            _invalid_reply_count: 0,
+            cache_failure_count: 0,
             transferred_bytes: 0,
             is_at_prefix_holder: false,
             is_resumed_download: false,
@@ -200,9 +191,6 @@ impl Cursor {
             has_fetched_epochs: false,
             confirmed_round: None,
             rollback: None,
-            witnessed_url_indexes: Vec::new(),
-            absence_claims: Vec::new(),
-            skipped_url_count: 0,
             is_first_request: false,
             overload_count: 0,
             spent_bytes: 0,
@@ -213,88 +201,92 @@ impl Cursor {
             has_tried_confirmation: false,
             evidence_request_count: 0,
             delay: Duration::ZERO,
-        }
+            limits,
+        };
+        cursor.reset_policies();
+        cursor
     }
 
-    pub(crate) fn from_request_id(request_id: &str, task_digest: Digest) -> Result<Self> {
-        serde_json::from_str::<Self>(request_id)
+    pub(crate) fn from_request_id(
+        request_id: &str,
+        task_digest: Digest,
+        limits: RetryLimits,
+    ) -> Result<Self> {
+        let mut cursor = serde_json::from_str::<Self>(request_id)
             .ok()
             .filter(|cursor| (1..=VERSION).contains(&cursor.version) && cursor.task_digest == task_digest)
             .ok_or_else(|| {
                 OnesumError::InvalidArgument(
                     "requestId is not the id of a request of this task and release; resume the transfer".into(),
                 )
-            })
+            })?;
+        cursor.limits = limits;
+        let has_url_count = |policy: &Option<RetryPolicy>, url_count| {
+            (policy.as_ref()).map_or(url_count == 0, |policy| policy.has_url_count(url_count))
+        };
+        if !has_url_count(&cursor.aggregators, limits.url_count)
+            || !has_url_count(&cursor.caches, limits.cache_count)
+        {
+            (cursor.aggregators, cursor.caches) = (None, None);
+            cursor.reset_policies();
+        }
+        Ok(cursor)
     }
 
     pub(crate) fn to_request_id(&self) -> String {
         let cursor = Self {
             version: VERSION,
+            was_at_cache: self.find_cache_index().is_some(),
             start_time: Some(SystemTime::now() + self.delay),
             ..self.clone()
         };
         serde_json::to_string(&cursor).expect("every field has a JSON representation")
     }
 
-    pub(crate) fn select_url<'a, T>(
-        &self,
-        urls: &'a [T],
-        cache_urls: &'a [T],
-        limits: RetryLimits,
-    ) -> &'a T {
-        match self.is_at_cache(limits) {
-            true => &cache_urls[self.cache_index as usize % cache_urls.len()],
-            false => &urls[self.url_index as usize % urls.len()],
+    pub(crate) fn select_url<'a, T>(&self, urls: &'a [T], cache_urls: &'a [T]) -> &'a T {
+        match self.find_cache_index() {
+            Some(index) => &cache_urls[index],
+            None => &urls[self.get_url_index()],
         }
     }
 
-    fn is_at_cache(&self, limits: RetryLimits) -> bool {
-        let is_cacheable = match self.extra_request {
-            Some(request) => matches!(request, ExtraRequest::AttemptMembers(..)),
-            None => self.operation.is_cacheable(),
-        };
-        is_cacheable
-            && self.cache_failure_count / FAILURES_PER_CACHE < limits.cache_count
-            && self.origin_failure_count < MAX_ORIGIN_FAILURE_COUNT
-    }
-
-    pub(crate) fn has_delivered_witness(&self, limits: RetryLimits) -> bool {
-        (self.witnessed_url_indexes).contains(&(self.url_index % limits.url_count))
-    }
-
-    pub(crate) fn record_witness_delivery(&mut self, limits: RetryLimits) {
-        (self.witnessed_url_indexes).push(self.url_index % limits.url_count);
+    /// The policy of the aggregators.
+    pub(crate) fn get_policy(&mut self) -> &mut RetryPolicy {
+        (self.aggregators.as_mut()).expect("both constructors create the policies")
     }
 
     /// Forgets the failures, and stays at the current URL.
     pub(crate) fn record_success(&mut self) {
         *self = Self {
-            origin_failure_count: match self.origin_failure_count {
-                0..MAX_ORIGIN_FAILURE_COUNT => 0,
-                _ => MAX_ORIGIN_FAILURE_COUNT,
-            },
-            cache_index: self.cache_index,
-            cache_failure_count: self.cache_failure_count,
-            ..Self::new(self.task_digest, self.operation, self.url_index)
+            aggregators: self.aggregators.take(),
+            caches: self.caches.take(),
+            fallback: self.fallback,
+            ..Self::new(
+                self.task_digest,
+                self.operation,
+                self.url_index,
+                self.limits,
+            )
         };
+        self.reset_policies();
     }
 
     /// Charges all of `range`, since the HTTP stack does not say how much it sent.
-    pub(crate) fn record_send(&mut self, range: Range<u64>, limits: RetryLimits) {
+    pub(crate) fn record_send(&mut self, range: Range<u64>) {
         self.spent_bytes = (self.spent_bytes).saturating_add(range.end.saturating_sub(range.start));
-        self.last_send = Some((self.url_index % limits.url_count, range));
+        self.last_send = Some((self.get_url_index(), range));
     }
 
     /// Records that the current URL holds `byte_count` bytes of the upload. A send that advanced its
     /// prefix is progress, although an aggregator has lost a longer one.
-    pub(crate) fn record_upload_prefix(&mut self, byte_count: u64, limits: RetryLimits) {
+    pub(crate) fn record_upload_prefix(&mut self, byte_count: u64) {
         if let Some((url_index, range)) = self.last_send.take()
-            && url_index == self.url_index % limits.url_count
+            && url_index == self.get_url_index()
             && byte_count > range.start
         {
             let unsent_bytes = range.end.saturating_sub(byte_count + LOST_BYTES_PER_SEND);
             self.spent_bytes = self.spent_bytes.saturating_sub(unsent_bytes);
-            self.failure_count = 0;
+            self.record_progress();
         }
         self.record_prefix(byte_count);
     }
@@ -302,11 +294,12 @@ impl Cursor {
     /// Forgets the failures if the prefix has grown, so that a slow link is never given up on.
     pub(crate) fn record_prefix(&mut self, byte_count: u64) {
         if byte_count > self.transferred_bytes {
-            (self.transferred_bytes, self.failure_count, self.spent_bytes) = (byte_count, 0, 0);
+            (self.transferred_bytes, self.spent_bytes, self.start_time) = (byte_count, 0, None);
+            self.record_progress();
         }
     }
 
-    /// Precedes [`Self::record_failure`]. Only an open round refuses an upload as `overloaded`, so the
+    /// Precedes [`Self::record_error`]. Only an open round refuses an upload as `overloaded`, so the
     /// transfer lasts until its close, unless the app has lowered `max_failure_count`.
     pub(crate) fn record_overloaded_upload(&mut self) {
         self.overload_count = self.overload_count.saturating_add(1);
@@ -315,145 +308,224 @@ impl Cursor {
         }
     }
 
-    /// Counts an error, unless it is a final refusal of the aggregators, which ends the transfer.
+    /// Chooses the next request after `error`. Fails if the transfer ends, as it does after a final
+    /// refusal of the aggregators.
     pub(crate) fn record_error(
         &mut self,
         error: RequestError,
         retry_after: Option<Duration>,
-        limits: RetryLimits,
     ) -> Result<()> {
-        let is_unconfirmed = match error.to_absence_claim() {
-            Some(claim) => !self.confirm_absence(claim, limits),
-            None => {
-                let is_refusal = !error.is_retryable()
-                    && !matches!(error.code(), None | Some(ErrorCode::NotFound));
-                let is_stale = matches!(error, RequestError::StaleReply(_));
-                (is_refusal || is_stale) && self.leave_caches(limits)
-            }
-        };
-        if is_unconfirmed {
-            return Ok(());
+        if error.is_absence_claim() {
+            return match self.confirm_absence(&error)? {
+                true => Err(ClientError::from(error).into()),
+                false => Ok(()),
+            };
         }
-        let error = match ClientError::from(error) {
-            ClientError::Reply(error) => error,
-            refusal => return Err(refusal.into()),
-        };
         // Only a missing reply leaves open that the device's own link is at fault.
         self.is_at_prefix_holder &= matches!(error, RequestError::Connection(_));
-        let is_at_cache = self.is_at_cache(limits);
-        if is_at_cache && matches!(error.code(), None | Some(ErrorCode::NotFound)) {
-            self.cache_index = self.cache_index % limits.cache_count + 1;
-            self.cache_failure_count =
-                (self.cache_failure_count).saturating_add(self.weigh_cache_failure());
-            return self.schedule_retry(&error.to_string(), retry_after, limits);
+        let now = self.time;
+        if self
+            .get_current_policy()
+            .record_failure(&error, retry_after, now)
+        {
+            self.schedule_retry(error, retry_after)
+        } else if self.was_at_cache {
+            self.set_fallback(Some(CacheFallback::WithRetries));
+            Ok(())
+        } else {
+            Err(ClientError::from(error).into())
         }
-        if is_at_cache || self.origin_failure_count >= MAX_ORIGIN_FAILURE_COUNT {
-            self.origin_failure_count = self.origin_failure_count.saturating_add(1)
-                % (MAX_ORIGIN_FAILURE_COUNT + limits.url_count);
-        }
-        if error.is_retryable() {
-            return self.record_failure(&error.to_string(), retry_after, limits);
-        }
-        (self.invalid_url_indexes).insert(self.url_index % limits.url_count);
-        if (0..limits.url_count).all(|index| self.invalid_url_indexes.contains(&index)) {
-            return Err(self.explain_failure(ClientError::Reply(error).into()));
-        }
-        self.schedule_retry(&error.to_string(), retry_after, limits)
     }
 
-    /// A download that has advanced was not silent, however long it took.
-    fn weigh_cache_failure(&self) -> u32 {
-        if self.transferred_bytes > 0 && self.failure_count == 0 {
-            return 1;
+    /// Like [`Self::record_error`], for a failure that may not be the URL's fault.
+    pub(crate) fn record_failure(
+        &mut self,
+        error: RequestError,
+        retry_after: Option<Duration>,
+    ) -> Result<()> {
+        let now = self.time;
+        self.get_current_policy()
+            .delay_url(&error, retry_after, now);
+        self.schedule_retry(error, retry_after)
+    }
+
+    /// Records an error that [may have cut a body off](RequestError::may_interrupt_body). It counts against the
+    /// URL only if no send advances.
+    pub(crate) fn record_interrupted_send(
+        &mut self,
+        error: RequestError,
+        retry_after: Option<Duration>,
+    ) -> Result<()> {
+        if !self.get_policy().count_broken_send() {
+            return self.record_error(error, retry_after);
         }
-        let duration = (self.start_time.and_then(|time| time.elapsed().ok())).unwrap_or_default();
-        (duration.as_secs() / CACHE_FAILURE_SECONDS).clamp(1, FAILURES_PER_CACHE.into()) as u32
+        self.count_failure(&error, retry_after)
     }
 
     /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.
     /// Otherwise the next request goes to another aggregator.
-    pub(crate) fn confirm_absence(&mut self, claim: AbsenceClaim, limits: RetryLimits) -> bool {
-        if self.leave_caches(limits) {
-            return false;
+    pub(crate) fn confirm_absence(&mut self, claim: &RequestError) -> Result<bool> {
+        if self.was_at_cache {
+            self.set_fallback(Some(CacheFallback::WithRetries));
+            return Ok(false);
         }
-        let (url_index, url_count) = (self.url_index % limits.url_count, limits.url_count as usize);
-        self.absence_claims.push((url_index, claim));
-        self.is_at_prefix_holder = false;
-        self.invalid_url_indexes.remove(&url_index);
-        self.rotate_url(limits);
-        let latest_claims: BTreeMap<_, _> = self.absence_claims.iter().copied().collect();
-        let leading = AbsenceClaim::find_most_frequent(latest_claims.values().copied());
-        let Some((claimant_count, _)) = leading.filter(|&(_, kind)| kind == claim) else {
-            return false;
+        let now = self.time;
+        let _may_continue = self.get_policy().record_failure(claim, None, now);
+        self.confirm_reply(claim.to_absence_claim().map(UnconfirmedReply::Absence))
+    }
+
+    /// Like [`Self::confirm_absence`], for a valid reply that another aggregator may improve on.
+    pub(crate) fn confirm_provisional_reply(&mut self) -> Result<bool> {
+        let now = self.time;
+        let policy = self.get_policy();
+        policy.record_provisional_reply(now);
+        policy.stop_retrying();
+        self.confirm_reply(Some(UnconfirmedReply::Provisional))
+    }
+
+    /// Sends the rest of the transfer to another aggregator, without counting a failure.
+    pub(crate) fn leave_url(&mut self) {
+        self.fallback = Some(CacheFallback::WithRetries);
+        self.rotate_url();
+    }
+
+    /// Moves to the next aggregator, whatever its failures.
+    pub(crate) fn rotate_url(&mut self) {
+        let url_index = (self.get_url_index() + 1) % self.limits.url_count;
+        self.move_to_url(url_index);
+    }
+
+    /// The jitter does not grow with `retry_after`, which can be half of the round's remaining time.
+    pub(crate) fn set_delay(&mut self, minimum: Duration, retry_after: Option<Duration>) {
+        let requested = retry_after.unwrap_or_default().min(MAX_RETRY_AFTER);
+        self.delay = requested.saturating_sub(minimum) + add_jitter(minimum);
+        self.time = self.time.saturating_add(self.delay);
+    }
+
+    fn get_url_index(&self) -> usize {
+        self.aggregators.as_ref().map_or(0, RetryPolicy::url_index)
+    }
+
+    /// Returns the cache that gets the next request, if one does.
+    fn find_cache_index(&self) -> Option<usize> {
+        let is_cacheable = match self.extra_request {
+            Some(request) => matches!(request, ExtraRequest::AttemptMembers(..)),
+            None => self.operation.is_cacheable(),
         };
-        let claim_count = (self.absence_claims.iter())
-            .filter(|(index, _)| *index == url_index)
-            .count();
-        // The URLs take turns, so all were asked between two claims of one.
-        latest_claims.len() >= url_count
-            || (2 * claimant_count > url_count && claim_count > 1)
-            || claim_count >= MAX_ABSENCE_CLAIM_COUNT
+        let caches = (self.caches.as_ref()).filter(|_| is_cacheable && self.fallback.is_none());
+        caches.map(RetryPolicy::url_index)
     }
 
-    /// Sends the rest of the transfer to the next aggregator, without counting a failure.
-    pub(crate) fn leave_url(&mut self, limits: RetryLimits) {
-        (self.confirmed_round, self.cache_failure_count) = (None, u32::MAX);
-        self.rotate_url(limits);
-    }
-
-    /// Moves to the next URL, and returns whether it has yet to be skipped.
-    pub(crate) fn skip_url(&mut self, limits: RetryLimits) -> bool {
-        self.rotate_url(limits);
-        self.skipped_url_count = self.skipped_url_count.saturating_add(1);
-        self.skipped_url_count < limits.url_count
-    }
-
-    /// Sends the rest of the transfer to the aggregators. Returns whether it was at a cache.
-    fn leave_caches(&mut self, limits: RetryLimits) -> bool {
-        let was_at_cache = self.is_at_cache(limits);
-        if was_at_cache {
-            self.cache_failure_count = u32::MAX;
+    /// Returns the policy of the URL that got the last request.
+    fn get_current_policy(&mut self) -> &mut RetryPolicy {
+        match (self.was_at_cache, &self.caches) {
+            (true, Some(_)) => self.caches.as_mut().expect("it was matched"),
+            _ => self.get_policy(),
         }
-        was_at_cache
     }
 
-    /// Counts a failure, and chooses the next request's URL and delay.
-    pub(crate) fn record_failure(
-        &mut self,
-        reason: &str,
-        retry_after: Option<Duration>,
-        limits: RetryLimits,
-    ) -> Result<()> {
-        (self.invalid_url_indexes).remove(&(self.url_index % limits.url_count));
-        self.schedule_retry(reason, retry_after, limits)
+    /// Starts both policies afresh, at their current URLs.
+    fn reset_policies(&mut self) {
+        let create_policy = |earlier: &Option<RetryPolicy>, url_count, timeout| {
+            let url_index =
+                (earlier.as_ref()).map_or(self.url_index as usize, RetryPolicy::url_index);
+            (url_count > 0)
+                .then(|| RetryPolicy::new(url_count, url_index, timeout, DEFAULT_RETRY_TIMEOUT))
+        };
+        let timeout = match self.fallback {
+            Some(CacheFallback::Once) => Duration::ZERO,
+            _ => Duration::MAX,
+        };
+        self.aggregators = create_policy(&self.aggregators, self.limits.url_count, timeout);
+        self.caches = create_policy(&self.caches, self.limits.cache_count, Duration::MAX)
+            .map(|policy| policy.with_caches(true));
+        (self.time, self.cache_failure_count, self.was_at_cache) = (Duration::ZERO, 0, false);
     }
 
-    fn schedule_retry(
-        &mut self,
-        reason: &str,
-        retry_after: Option<Duration>,
-        limits: RetryLimits,
-    ) -> Result<()> {
-        let exponent = self.failure_count / limits.url_count.min(MAX_FAILURES_PER_BACKOFF);
-        let backoff = FIRST_BACKOFF
-            .saturating_mul(2_u32.saturating_pow(exponent))
-            .min(MAX_BACKOFF);
+    fn set_fallback(&mut self, fallback: Option<CacheFallback>) {
+        self.fallback = fallback;
+        self.reset_policies();
+    }
+
+    fn record_progress(&mut self) {
+        (self.failure_count, self.cache_failure_count) = (0, 0);
+        self.get_current_policy().record_longer_prefix();
+    }
+
+    fn move_to_url(&mut self, url_index: usize) {
+        self.get_policy().select_url(url_index);
+        (self.has_fetched_epochs, self.confirmed_round) = (false, None);
+    }
+
+    fn confirm_reply(&mut self, reply: Option<UnconfirmedReply>) -> Result<bool> {
+        self.is_at_prefix_holder = false;
+        let now = self.time;
+        match (
+            self.get_policy().plan_request(now, |_| false),
+            self.get_policy().find_leading_reply(),
+        ) {
+            (Some((url_index, _)), _) => self.move_to_url(url_index),
+            (None, Some((url_index, leading))) if Some(leading) != reply => {
+                self.count_failure(&"the aggregators contradict each other", None)?;
+                self.move_to_url(url_index);
+            }
+            (None, _) => return Ok(true),
+        }
+        Ok(false)
+    }
+
+    /// Follows the policy's record of `error`.
+    fn schedule_retry(&mut self, error: RequestError, retry_after: Option<Duration>) -> Result<()> {
+        let now = self.time;
+        if self.was_at_cache {
+            self.cache_failure_count = self.cache_failure_count.saturating_add(1);
+            let duration = self.start_time.and_then(|time| time.elapsed().ok());
+            if self.cache_failure_count >= MAX_CACHE_FAILURE_COUNT
+                || duration >= Some(DEFAULT_RETRY_TIMEOUT)
+            {
+                self.get_current_policy().stop_retrying();
+            }
+            match self.get_current_policy().plan_request(now, |_| false) {
+                Some((url_index, _)) => self.get_current_policy().select_url(url_index),
+                None => self.set_fallback(Some(CacheFallback::from_code(error.code()))),
+            }
+            return self.count_failure(&error, retry_after);
+        }
+        self.is_at_prefix_holder =
+            self.is_at_prefix_holder && self.get_policy().count_broken_send();
+        let (is_pinned, url_index) = (self.is_at_prefix_holder, self.get_url_index());
+        let policy = self.get_policy();
+        if is_pinned {
+            policy.pin_url(url_index);
+        }
+        // Only the reply that leads can end the transfer, so its URL is asked again.
+        let next_index = (policy
+            .plan_request(now, |_| false)
+            .map(|(url_index, _)| url_index))
+        .or_else(|| Some(policy.find_leading_reply()?.0));
+        let has_usable_url = policy.list_usable_urls().next().is_some();
+        match next_index {
+            Some(url_index) => self.move_to_url(url_index),
+            // The outage goes on, so the caches get the next requests.
+            None if has_usable_url => self.set_fallback(None),
+            None => return Err(self.explain_failure(ClientError::Reply(error).into())),
+        }
+        self.count_failure(&error, retry_after)
+    }
+
+    /// Sets the delay, or fails at `max_failure_count`.
+    fn count_failure(&mut self, reason: &dyn Display, retry_after: Option<Duration>) -> Result<()> {
+        let exponent =
+            self.failure_count / (self.limits.url_count as u32).min(MAX_FAILURES_PER_PAUSE);
+        let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(exponent));
         self.failure_count = self.failure_count.saturating_add(1);
-        if self.failure_count >= limits.max_failure_count {
+        if self.failure_count >= self.limits.max_failure_count {
             return Err(self.explain_failure(OnesumError::Unavailable(format!(
                 "{} requests failed without progress; the last: {reason}",
                 self.failure_count
             ))));
         }
-        self.has_fetched_epochs = false;
-        self.confirmed_round = None;
-        self.is_at_prefix_holder &= !self
-            .failure_count
-            .is_multiple_of(FAILURES_PER_PREFIX_HOLDER);
-        if !self.is_at_prefix_holder {
-            self.rotate_url(limits);
-        }
-        self.set_delay(backoff, retry_after);
+        self.set_delay(pause.min(MAX_PAUSE), retry_after);
         Ok(())
     }
 
@@ -463,16 +535,5 @@ impl Cursor {
                 "the service is behind what this device has seen, so it gets no upload: {reason}"
             ))
         })
-    }
-
-    pub(crate) fn rotate_url(&mut self, limits: RetryLimits) {
-        self.url_index = self.url_index % limits.url_count + 1;
-    }
-
-    /// Jitter only adds, so that `Retry-After` is honoured and a cohort does not return at once. It does not
-    /// grow with that header, which can be half of the round's remaining time.
-    pub(crate) fn set_delay(&mut self, minimum: Duration, retry_after: Option<Duration>) {
-        let requested = retry_after.unwrap_or_default().min(MAX_RETRY_AFTER);
-        self.delay = requested.max(minimum) + minimum.mul_f64(rand::random());
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use onesum_client::{
-    AbsenceClaim, ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
+    ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
     find_previous_round, record_progress, requires_inclusion_proof, verify_outcome,
     verify_outcome_reply, verify_proof,
 };
@@ -138,8 +138,8 @@ impl Participant {
                 self.store_download(round, file.get_kind(), &body)?;
                 cursor.record_success();
             }
-            Err(RequestError::RoundInGap(_)) => {
-                if cursor.confirm_absence(AbsenceClaim::Gap, self.limits) {
+            Err(claim @ RequestError::RoundInGap(_)) => {
+                if cursor.confirm_absence(&claim)? {
                     self.store.write(round, GAP_KIND, &[])?;
                     return Ok(Step::Downloaded { round: round.0 });
                 }
@@ -151,7 +151,7 @@ impl Participant {
                     return Ok(step);
                 }
                 cursor.record_success();
-                cursor.rotate_url(self.limits);
+                cursor.rotate_url();
                 cursor.set_delay(MIN_POLL_INTERVAL, None);
             }
             // A refusal is unsigned. Only the certified list can prove an omission.
@@ -199,13 +199,13 @@ impl Participant {
         let partial_kind = build_partial_kind(kind, cursor.download_id);
         if error.is_retryable() {
             cursor.record_prefix(get_file_size(&self.store.build_path(round, &partial_kind)));
-            return cursor.record_error(error, retry_after, self.limits);
+            return cursor.record_error(error, retry_after);
         }
         self.delete_own_prefix(cursor, round, kind)?;
         match cursor.is_resumed_download {
             // The prefix may be at fault, or may have been the whole file.
-            true => cursor.record_failure(&error.to_string(), None, self.limits),
-            false => cursor.record_error(error, retry_after, self.limits),
+            true => cursor.record_failure(error, None),
+            false => cursor.record_error(error, retry_after),
         }
     }
 

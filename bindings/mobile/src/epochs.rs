@@ -69,7 +69,7 @@ impl Participant {
         let request = match error {
             RequestError::Rollback(rollback) => {
                 cursor.rollback = Some(rollback.to_string());
-                if cursor.has_delivered_witness(self.limits) {
+                if cursor.get_policy().has_witness() {
                     return Ok(None);
                 }
                 let evidence =
@@ -158,10 +158,11 @@ impl Participant {
             ExtraRequest::Confirmation => Ok(()),
             ExtraRequest::Witness => {
                 if reply.is_ok_and(|(status, _)| status == 204) {
-                    cursor.record_witness_delivery(self.limits);
+                    cursor.get_policy().record_witness_delivery();
                 }
                 cursor.is_at_prefix_holder = false;
-                cursor.record_failure("the aggregator is behind", retry_after, self.limits)?;
+                let error = RequestError::Connection("the aggregator is behind".into());
+                cursor.record_failure(error, retry_after)?;
                 Ok(())
             }
             ExtraRequest::Epochs => {
@@ -180,7 +181,7 @@ impl Participant {
             if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
                 return Ok(step);
             }
-            cursor.record_error(error, retry_after, self.limits)?;
+            cursor.record_error(error, retry_after)?;
         }
         self.resume_transfer(cursor)
     }

@@ -108,8 +108,8 @@ impl Participant {
         let participant = Self {
             store: RoundStore::create(directory.join(get_task_id(&trust).to_string()))?,
             limits: RetryLimits {
-                url_count: urls.len() as u32,
-                cache_count: download_urls.len() as u32,
+                url_count: urls.len(),
+                cache_count: download_urls.len(),
                 max_failure_count: config.max_failure_count,
             },
             witnesses: WitnessFile(directory.join(DEVICE_FILE)),
@@ -220,7 +220,12 @@ impl Participant {
 
     /// Starts a transfer at a random URL, which spreads a cohort evenly.
     pub(crate) fn create_cursor(&self, operation: Operation) -> Cursor {
-        Cursor::new(get_task_id(&self.trust), operation, rand::random())
+        Cursor::new(
+            get_task_id(&self.trust),
+            operation,
+            rand::random(),
+            self.limits,
+        )
     }
 
     /// Builds a `GET` with a small reply.
@@ -231,10 +236,7 @@ impl Participant {
             id: cursor.to_request_id(),
             delay: cursor.delay,
             method: "GET".into(),
-            url: join_url(
-                cursor.select_url(&self.urls, &self.download_urls, self.limits),
-                &path,
-            ),
+            url: join_url(cursor.select_url(&self.urls, &self.download_urls), &path),
             headers: HashMap::new(),
             body_path: None,
             download_path: None,
@@ -264,7 +266,8 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         self.trust.build_base_path().map_err(reject_config)?;
-        let mut cursor = Cursor::from_request_id(request_id, get_task_id(&self.trust))?;
+        let mut cursor =
+            Cursor::from_request_id(request_id, get_task_id(&self.trust), self.limits)?;
         if let Some(request) = cursor.extra_request.take() {
             return self.advance_extra_request(cursor, request, reply);
         }

@@ -87,7 +87,8 @@ impl Participant {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let error = match self.verify_round_reply(&mut cursor, reply)? {
             Ok(ControlFlow::Continue(round))
-                if round.0.has_untrusted_receipt_key() && cursor.skip_url(self.limits) =>
+                if round.0.has_untrusted_receipt_key()
+                    && !cursor.confirm_provisional_reply()? =>
             {
                 return Ok(self.request_round(&cursor));
             }
@@ -112,7 +113,7 @@ impl Participant {
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(step);
         }
-        cursor.record_error(error, retry_after, self.limits)?;
+        cursor.record_error(error, retry_after)?;
         Ok(self.request_round(&cursor))
     }
 

@@ -84,7 +84,7 @@ impl Participant {
                 1
             }
             Err(_) => {
-                cursor.leave_url(self.limits);
+                cursor.leave_url();
                 FAILED_REQUEST_WEIGHT
             }
         };

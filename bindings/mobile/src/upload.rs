@@ -10,7 +10,7 @@ use onesum_client::{
     WitnessStore, check_round_status, compute_send_budget, keep_receipt, prepare_upload,
 };
 use onesum_crypto::is_body_intact;
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update, v1};
 use zeroize::Zeroizing;
 
@@ -259,7 +259,7 @@ impl Participant {
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         let mut cursor = self.create_upload_cursor(&upload.ticket);
         cursor.is_first_request = true;
-        cursor.record_send(0..upload.body.len() as u64, self.limits);
+        cursor.record_send(0..upload.body.len() as u64);
         self.request_upload(cursor, &upload.ticket, BODY_KIND, 0)
     }
 
@@ -285,8 +285,8 @@ impl Participant {
             Ok((status, body)) => {
                 let trust = self.load_trust()?;
                 if let Err(error) = check_round_status(&trust.task, ticket.round, status, &body)
-                    && let Some(claim) = error.to_absence_claim()
-                    && !cursor.confirm_absence(claim, self.limits)
+                    && error.is_absence_claim()
+                    && !cursor.confirm_absence(&error)?
                 {
                     return Ok(self.request_lookup(cursor, ticket));
                 }
@@ -313,11 +313,11 @@ impl Participant {
                 return Ok(step);
             }
             Ok(UploadStep::Send { offset }) if was_probe => {
-                cursor.record_upload_prefix(offset, self.limits);
+                cursor.record_upload_prefix(offset);
                 return self.send_suffix(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
-                cursor.record_upload_prefix(offset, self.limits);
+                cursor.record_upload_prefix(offset);
                 if self
                     .witnesses
                     .load_witness(&self.trust.task)?
@@ -332,11 +332,21 @@ impl Participant {
                 return Ok(self.request_round(&cursor));
             }
             Ok(UploadStep::Send { offset }) => {
-                cursor.record_upload_prefix(offset, self.limits);
-                cursor.record_failure("the upload broke off", None, self.limits)?;
+                cursor.record_upload_prefix(offset);
+                cursor.record_failure(
+                    RequestError::Connection("the upload broke off".into()),
+                    None,
+                )?;
             }
             Ok(UploadStep::LookUp) => {
-                cursor.record_failure("another entry is a member", None, self.limits)?;
+                let problem =
+                    Problem::new(ErrorCode::ConflictingUpdate, "another entry is a member");
+                cursor.record_failure(RequestError::Problem(problem), None)?;
+            }
+            Ok(UploadStep::Retry(error)) | Err(ClientError::Reply(error))
+                if !was_lookup && error.may_interrupt_body() =>
+            {
+                cursor.record_interrupted_send(error, retry_after)?;
             }
             // This includes `wrong_digest`, which is not an invalid reply.
             Ok(UploadStep::Retry(error)) => {
@@ -344,13 +354,13 @@ impl Participant {
                 if error.code() == Some(ErrorCode::Overloaded) {
                     cursor.record_overloaded_upload();
                 }
-                cursor.record_failure(&error.to_string(), retry_after, self.limits)?;
+                cursor.record_failure(error, retry_after)?;
             }
             Err(ClientError::Reply(error)) => {
                 let duration = cursor.start_time.and_then(|time| time.elapsed().ok());
                 cursor.is_at_prefix_holder &=
                     !(was_lookup && duration >= Some(PREFIX_LOOKUP_TIMEOUT));
-                cursor.record_error(error, retry_after, self.limits)?;
+                cursor.record_error(error, retry_after)?;
             }
             Err(error) => return Err(error.into()),
         }
@@ -365,7 +375,7 @@ impl Participant {
             is_lookup: true,
         };
         let url_index = u16::from_le_bytes([first, second]).into();
-        Cursor::new(get_task_id(&self.trust), operation, url_index)
+        Cursor::new(get_task_id(&self.trust), operation, url_index, self.limits)
     }
 
     fn request_lookup(&self, cursor: Cursor, ticket: &UploadTicket) -> Step {
@@ -401,7 +411,7 @@ impl Participant {
                 cursor.spent_bytes
             )));
         }
-        cursor.record_send(offset..layout.upload_size() as u64, self.limits);
+        cursor.record_send(offset..layout.upload_size() as u64);
         // Release 0.2 stored the hash's padding after the body.
         let max_bytes = layout.upload_size() + layout.hash_padding_size();
         let stored = self

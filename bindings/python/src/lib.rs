@@ -31,6 +31,7 @@ mod _native {
         model::hash_model,
         privacy::Guarantee,
         results::{MemberSet, Outcome, RoundResult, verify_bundle},
+        runtime::draw_outage_pause,
         schema::{EncodedUpdate, Schema, WeightedMean},
         testing::prepare_oversized_upload,
         training::{CheckIn, ModelFile, Schedule},

@@ -15,6 +15,12 @@ use crate::errors::{IntoPyResult, WaitTimeoutError};
 /// How often a waiting call runs Python's signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Draws the seconds to wait before a call that raised `UnavailableError` is repeated.
+#[pyfunction]
+pub(crate) fn draw_outage_pause() -> f64 {
+    onesum_client::draw_outage_pause().as_secs_f64()
+}
+
 /// Waits for `future` without the GIL. An exception from a signal handler cancels the future.
 pub(crate) fn block_on<T: Send>(
     py: Python<'_>,

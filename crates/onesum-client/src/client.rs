@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use onesum_protocol::api::{EPOCHS_PATH, ErrorCode};
+use onesum_protocol::api::EPOCHS_PATH;
 use onesum_protocol::{Receipt, Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep};
@@ -12,12 +11,9 @@ use url::Url;
 
 use crate::network::{KnownProgress, LatestTrust};
 use crate::{
-    Aggregators, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport, keep_receipt,
-    record_progress,
+    Aggregators, CacheFallback, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport,
+    draw_outage_pause, keep_receipt, record_progress,
 };
-
-/// The least time between two runs of an operation during an outage.
-const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 /// A client of one task, for any number of devices. It needs a tokio runtime and a version 2
 /// trust file.
@@ -139,11 +135,7 @@ impl Client {
         Ok(self.with_witness(self.load_witness().await?))
     }
 
-    /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail.
-    ///
-    /// A cache's refusal is never final. If a cache passes on its origin's temporary error, each
-    /// aggregator is asked only once, or every outage of the service would send the whole fleet past
-    /// the caches.
+    /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail. See [`CacheFallback`].
     pub(crate) async fn fetch_cacheable<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         aggregators: Aggregators,
@@ -171,7 +163,9 @@ impl Client {
             caches.without_retries()
         };
         let aggregators = match fetch(caches).await {
-            Err(error) if !error.code().is_some_and(ErrorCode::is_retryable) => aggregators,
+            Err(error) if CacheFallback::from_code(error.code()) == CacheFallback::WithRetries => {
+                aggregators
+            }
             Err(ClientError::RequestsFailed(_)) => aggregators.without_retries(),
             result => {
                 self.have_caches_failed.store(false, Ordering::Relaxed);
@@ -194,7 +188,7 @@ impl Client {
         loop {
             match operation().await {
                 Err(error) if error.is_outage() && started_at.elapsed() < timeout => {
-                    sleep(OUTAGE_PAUSE.mul_f64(1.0 + rand::random::<f64>())).await;
+                    sleep(draw_outage_pause()).await;
                 }
                 result => return result,
             }

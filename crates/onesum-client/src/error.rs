@@ -161,13 +161,6 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// Whether no URL gave a usable reply in time, but one may do so later.
-    #[cfg(feature = "network")]
-    pub(crate) fn is_outage(&self) -> bool {
-        matches!(self, Self::RequestsFailed(failures)
-            if failures.iter().any(|failure| failure.error.is_retryable()))
-    }
-
     /// The API's error code, if aggregators answered with one or did not announce the update's model.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
@@ -260,18 +253,16 @@ pub enum AbsenceClaim {
     Lost,
 }
 
-impl AbsenceClaim {
-    /// Returns the most frequent of `claims`, one from each aggregator, after its count.
-    pub fn find_most_frequent(claims: impl Iterator<Item = Self> + Clone) -> Option<(usize, Self)> {
-        let count_claims = |kind| claims.clone().filter(|&claim| claim == kind).count();
-        claims.clone().map(|kind| (count_claims(kind), kind)).max()
-    }
-}
-
 impl RequestError {
     /// Whether a proxy refuses every upload of this size.
     pub(crate) fn is_size_refusal(&self) -> bool {
         matches!(self, Self::ProxyBodyLimit(_))
+    }
+
+    /// Whether this reply to a body may come from a proxy that has cut the body off. A lookup at the same URL
+    /// then shows whether the URL is wrong, or the upload can resume.
+    pub fn may_interrupt_body(&self) -> bool {
+        matches!(self, Self::UnexpectedStatus(status @ 400..=499) if *status != 429)
     }
 
     /// Whether the same request to the same URL may succeed later.
@@ -281,7 +272,7 @@ impl RequestError {
                 true
             }
             Self::Problem(problem) => problem.retry,
-            Self::UnexpectedStatus(status) => matches!(status, 408 | 429 | 500..=599),
+            Self::UnexpectedStatus(status) => matches!(status, 408 | 429 | 499..=599),
             _ => false,
         }
     }

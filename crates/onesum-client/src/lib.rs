@@ -6,6 +6,7 @@
 //!   round, and the witnesses by which it detects a rollback. [`DeviceFile`] keeps them in one file.
 //! - **Steps** without network I/O, for a platform's own HTTP stack: [`Schedule::parse_reply`],
 //!   [`OpenRound::verify_reply`], [`prepare_upload`], [`UploadTicket::interpret_reply`] and [`ResultFiles::verify`].
+//!   [`RetryPolicy`] chooses the URL and the time of each request.
 //! - **[`Client`]**, which runs those steps over a [`Transport`], with retries and failover.
 //!
 //! ```no_run
@@ -31,6 +32,7 @@ pub mod npy;
 mod open_round;
 mod reply;
 mod result;
+mod retry;
 mod schedule;
 mod ticket;
 mod update;
@@ -60,6 +62,10 @@ pub use reply::{check_status, parse_header_seconds};
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
     requires_inclusion_proof, verify_outcome, verify_proof,
+};
+pub use retry::{
+    CacheFallback, DEFAULT_OUTAGE_TIMEOUT, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER, RetryPolicy,
+    UnconfirmedReply, add_jitter, draw_outage_pause,
 };
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
 pub use ticket::{

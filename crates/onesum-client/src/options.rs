@@ -6,10 +6,8 @@ use std::time::Duration;
 use onesum_protocol::{ModelDigest, RoundNumber};
 use url::Url;
 
-use crate::RequestError;
 use crate::open_round::DEFAULT_UPLINK_BYTES_PER_SECOND;
-
-pub(crate) const DEFAULT_OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
+use crate::{DEFAULT_OUTAGE_TIMEOUT, DEFAULT_RETRY_TIMEOUT, RequestError};
 
 /// Receives [`Progress`] on the runtime's threads, so it must return quickly.
 pub type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
@@ -36,7 +34,7 @@ pub struct ClientOptions {
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {
-            retry_timeout: Duration::from_secs(15),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
             outage_timeout: DEFAULT_OUTAGE_TIMEOUT,
             shuffle_urls: true,
             download_urls: Vec::new(),

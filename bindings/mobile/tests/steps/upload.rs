@@ -547,3 +547,34 @@ fn a_damaged_device_file_is_named_and_costs_no_upload() {
         UploadStatus::Pending
     );
 }
+
+#[test]
+fn upload_resumes_after_a_proxy_s_status_during_its_body() {
+    let mut app = App::create();
+    app.config.urls.truncate(1);
+    for (status, round) in [(499, ROUND), (400, ROUND.next())] {
+        let mut upload = expect_request(app.prepare(round, &generate_update(status.into())));
+        for offset in 1..=5 {
+            let lookup = expect_request(app.reply(&upload, build_reply(status, "cut off")));
+            upload = expect_request(app.reply(&lookup, report_prefix(offset)));
+            assert_eq!(upload.headers[OFFSET_HEADER], offset.to_string());
+        }
+        let break_upload = |upload: HttpRequest, _| {
+            let step = app.reply(&upload, build_reply(403, []))?;
+            let lookup = expect_request::<()>(Ok(step));
+            Ok::<_, OnesumError>(expect_request(app.reply(&lookup, report_prefix(5))))
+        };
+        assert_error!((0..3).try_fold(upload, break_upload), InvalidReply, "403");
+    }
+}
+
+#[test]
+fn request_id_is_still_read_after_the_urls_have_changed() {
+    let mut app = App::create();
+    let upload = expect_request(app.prepare(ROUND, &generate_update(1)));
+    app.config.urls = vec!["https://other.invalid".into()];
+    assert_eq!(
+        get_host(&expect_request(app.fail(&upload))),
+        "other.invalid"
+    );
+}

@@ -32,6 +32,7 @@ __all__ = [
     "Trust",
     "WeightedMean",
     "__version__",
+    "draw_outage_pause",
     "hash_model",
     "prepare_oversized_upload",
     "verify_bundle",
@@ -302,6 +303,7 @@ class Client:
         self, first_round_number: int = 1, *, wait: bool = True
     ) -> Follower[Outcome]: ...
 
+def draw_outage_pause() -> float: ...
 def hash_model(
     model: Mapping[str, ArrayLike] | ModelFile | bytes, *, settings: bytes | None = None
 ) -> str: ...

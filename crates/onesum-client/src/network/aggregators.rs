@@ -21,7 +21,9 @@ use super::hedging::HedgedAttempts;
 use super::transport::describe_root_cause;
 use super::{BodyStream, KnownProgress, Transport};
 use crate::reply::{check_status, parse_header_seconds, parse_json};
-use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join_url};
+use crate::{
+    ClientError, ClientOptions, Progress, RequestError, UnconfirmedReply, check_urls, join_url,
+};
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
 const MAX_REPLY_BYTES: usize = 1 << 20;
@@ -229,8 +231,11 @@ impl Aggregators {
             {
                 Ok(attempt) => attempt,
                 Err(error) => {
-                    return (provisional.filter(|_| failover.is_provisional_reply_leading()))
-                        .ok_or(error);
+                    let is_leading = matches!(
+                        failover.policy.find_leading_reply(),
+                        Some((_, UnconfirmedReply::Provisional))
+                    );
+                    return provisional.filter(|_| is_leading).ok_or(error);
                 }
             };
             match result {
@@ -238,7 +243,8 @@ impl Aggregators {
                     let parse = || parse(&reply);
                     match self.reconcile_reply(&mut failover, url_index, parse).await {
                         Ok(value) if is_provisional(&value) => {
-                            failover.record_provisional_reply();
+                            let now = failover.measure_time();
+                            failover.policy.record_provisional_reply(now);
                             provisional = Some(value);
                         }
                         Ok(value) => return Ok(value),

@@ -46,11 +46,16 @@ impl Aggregators {
                 download.clear();
             }
             let result = self
-                .continue_download(&mut download, url_index, path, failover.get_reply_timeout())
+                .continue_download(
+                    &mut download,
+                    url_index,
+                    path,
+                    failover.policy.get_reply_timeout(),
+                )
                 .await;
             if download.bytes.len() > longest_prefix {
                 longest_prefix = download.bytes.len();
-                failover.record_progress();
+                failover.policy.record_progress();
             }
             if result.is_ok() {
                 let bytes = std::mem::take(&mut download.bytes).into();

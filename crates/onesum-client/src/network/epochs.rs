@@ -69,7 +69,12 @@ impl Aggregators {
             return Err(error);
         };
         if error.suggests_new_epoch() {
-            let request = self.get(url_index, EPOCHS_PATH, &[], failover.get_reply_timeout());
+            let request = self.get(
+                url_index,
+                EPOCHS_PATH,
+                &[],
+                failover.policy.get_reply_timeout(),
+            );
             let reply = request.await?;
             match (known.trust.apply_reply(reply.status, &reply.body)).and_then(|()| parse()) {
                 Ok(value) => return Ok(value),
@@ -104,7 +109,9 @@ impl Aggregators {
         let Ok(header) = self.load_receipt_header().await else {
             return;
         };
-        let timeout = Failover::new(self, self.retry_timeout).get_reply_timeout();
+        let timeout = Failover::new(self, self.retry_timeout)
+            .policy
+            .get_reply_timeout();
         let url_index = self.get_preferred_index();
         let _ = (self.send_document(
             url_index,
@@ -126,11 +133,11 @@ impl Aggregators {
         rollback: &RollbackError,
         known: &Witness,
     ) {
-        if self.is_cache || failover.has_witness() {
+        if self.is_cache || failover.policy.has_witness() {
             return;
         }
         let body = rollback.select_evidence(known.clone()).to_bytes().into();
-        let timeout = failover.get_reply_timeout();
+        let timeout = failover.policy.get_reply_timeout();
         let header = match rollback.needs_receipt() {
             true => self.load_receipt_header().await.unwrap_or_default(),
             false => None,
@@ -138,7 +145,7 @@ impl Aggregators {
         let request =
             self.send_document(url_index, Method::POST, WITNESS_PATH, header, body, timeout);
         if request.await.is_ok_and(|reply| reply.status == 204) {
-            failover.record_witness_delivery();
+            failover.policy.record_witness_delivery();
         }
     }
 }

@@ -73,7 +73,7 @@ impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
                 }
             };
             failover.select_url(url_index);
-            let reply = exchange(url_index, failover.get_reply_timeout());
+            let reply = exchange(url_index, failover.policy.get_reply_timeout());
             self.replies.push(join(ready(url_index), reply));
             self.starts.push((url_index, Instant::now()));
         }
@@ -83,7 +83,7 @@ impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
 /// Attempts at URLs that have timed out are spread over their growing timeouts. During an outage of all,
 /// one then starts every few seconds, instead of all at once after each timeout.
 fn choose_hedge_delay(failover: &Failover<'_>, url_index: usize) -> Duration {
-    (failover.get_extended_timeout(url_index))
+    (failover.policy.get_extended_timeout(url_index))
         .map_or(HEDGE_DELAY, |timeout| timeout / MAX_ATTEMPT_COUNT as u32)
 }
 
@@ -91,12 +91,12 @@ impl Failover<'_> {
     /// Waits until a URL may get a request that cannot be hedged, and returns its index. Unless the URL
     /// is the only choice or has answered recently, a hedged request first finds one that answers.
     pub(super) async fn wait_for_url(&mut self) -> Result<usize, ClientError> {
-        let (aggregators, has_choice) = (self.aggregators, self.has_choice());
+        let (aggregators, has_choice) = (self.aggregators, self.policy.has_choice());
         let url_index = self.wait_for_backoff().await?;
         if !has_choice || aggregators.has_recent_reply(url_index) {
             return Ok(url_index);
         }
-        self.pin_url(url_index);
+        self.policy.pin_url(url_index);
         let mut attempts = HedgedAttempts::new(Duration::ZERO);
         let exchange = |index, timeout| aggregators.get(index, CURRENT_ROUND_PATH, &[], timeout);
         loop {

@@ -43,9 +43,6 @@ const STALL_TIMEOUT_FACTOR: u32 = 3;
 /// The most that can be in flight after the transport has taken it: Linux's largest send buffer.
 const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 
-/// Consecutive broken sends that one aggregator gets before the upload moves to another.
-const MAX_SENDS_WITHOUT_PROGRESS: u32 = 3;
-
 /// After a lost reply, a lookup waits this long for the commit rather than start a second upload.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
@@ -75,7 +72,6 @@ impl Aggregators {
             longest_prefixes: vec![0; self.urls().len()],
             routes: vec![0; self.urls().len()],
             spent_bytes: 0,
-            sends_without_progress: 0,
             may_restart: true,
             is_round_checked,
         };
@@ -98,8 +94,6 @@ struct Uploader<'a> {
     routes: Vec<u32>,
     /// The body bytes of all sends but those refused as `overloaded`.
     spent_bytes: u64,
-    /// Sends in a row that added nothing to a prefix.
-    sends_without_progress: u32,
     /// Whether `wrong_digest` is still put down to a corrupted prefix.
     may_restart: bool,
     /// Whether the service has shown the witnessed outcome since the last failure, which may be a revert.
@@ -216,6 +210,15 @@ impl Uploader<'_> {
                     has_reply = false;
                     NextRequest::Send { offset: 0 }
                 }
+                Err(error)
+                    if matches!(request, NextRequest::Send { .. })
+                        && error.may_interrupt_body()
+                        && self.failover.policy.count_broken_send() =>
+                {
+                    self.failover.delay_url(error, reply.retry_after);
+                    self.failover.policy.pin_url(url_index);
+                    NextRequest::LookUp
+                }
                 Ok(UploadStep::Retry(error)) | Err(error) => {
                     self.failover.record_failure(error, reply.retry_after)?;
                     NextRequest::LookUp
@@ -256,7 +259,7 @@ impl Uploader<'_> {
         if witness.outcome.is_none() {
             return Ok(Ok(()));
         }
-        let timeout = self.failover.get_reply_timeout();
+        let timeout = self.failover.policy.get_reply_timeout();
         let reply = match self
             .aggregators
             .get(url_index, CURRENT_ROUND_PATH, &[], timeout)
@@ -289,34 +292,26 @@ impl Uploader<'_> {
     ) -> NextRequest {
         if offset > self.longest_prefixes[url_index] {
             self.longest_prefixes[url_index] = offset;
-            self.sends_without_progress = 0;
-            self.failover.record_progress();
+            self.failover.policy.record_longer_prefix();
         }
         if matches!(request, NextRequest::Send { .. }) {
             self.failover
                 .delay_url(parse_error(reply.status, &reply.body), None);
-            if !self.may_stay_at_url() {
+            if !self.failover.policy.count_broken_send() {
                 return NextRequest::LookUp;
             }
         }
         match self.prefix_holder.take() {
             // The link works now. It may have been down when the holder was last asked.
             Some(holder) if holder != url_index => {
-                self.failover.pin_url(holder);
+                self.failover.policy.pin_url(holder);
                 NextRequest::LookUp
             }
             _ => {
-                self.failover.pin_url(url_index);
+                self.failover.policy.pin_url(url_index);
                 NextRequest::Send { offset }
             }
         }
-    }
-
-    /// Counts a send that broke off. Failover chooses the next URL after too many without progress.
-    fn may_stay_at_url(&mut self) -> bool {
-        self.sends_without_progress =
-            (self.sends_without_progress + 1) % MAX_SENDS_WITHOUT_PROGRESS;
-        self.sends_without_progress != 0
     }
 
     async fn send_body(&mut self, url_index: usize, offset: u64) -> Result<Reply, RequestError> {
@@ -347,20 +342,21 @@ impl Uploader<'_> {
             (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
         if code == Some(ErrorCode::Overloaded) {
             self.routes[url_index] += 1;
-            self.failover.record_overloaded_upload();
+            let now = self.failover.measure_time();
+            self.failover.policy.record_overloaded_upload(now);
         } else {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
             if progress.is_sustained() {
-                self.failover.record_progress();
+                self.failover.policy.record_progress();
             }
         }
         match result {
             Ok(reply) => Ok(reply),
             Err(Interruption::Unresponsive(silence)) => Err(RequestError::Timeout(silence)),
             Err(Interruption::Failed(error)) => {
-                if sent_bytes > 0 && self.may_stay_at_url() {
+                if sent_bytes > 0 && self.failover.policy.count_broken_send() {
                     self.prefix_holder = Some(url_index);
-                    self.failover.pin_url(url_index);
+                    self.failover.policy.pin_url(url_index);
                 }
                 if sent_bytes == total_bytes {
                     sleep(COMMIT_DELAY).await;
@@ -396,7 +392,7 @@ impl Uploader<'_> {
         offset: u64,
         progress: &SendProgress,
     ) -> Result<Reply, Interruption> {
-        let min_stall_timeout = self.failover.get_reply_timeout() * STALL_TIMEOUT_FACTOR;
+        let min_stall_timeout = self.failover.policy.get_reply_timeout() * STALL_TIMEOUT_FACTOR;
         let started_at = Instant::now();
         let (mut advanced_at, mut confirmed_bytes) = (started_at, offset);
         let mut drain_time = Duration::ZERO;
@@ -443,6 +439,7 @@ impl Uploader<'_> {
         }
         let others = self
             .failover
+            .policy
             .list_usable_urls()
             .filter(|&index| index != url_index)
             .take(MAX_PROBED_OTHER_COUNT);
@@ -486,7 +483,7 @@ impl Uploader<'_> {
                 url_index,
                 &path,
                 &headers,
-                self.failover.get_reply_timeout(),
+                self.failover.policy.get_reply_timeout(),
             )
             .await
     }

@@ -515,3 +515,29 @@ async fn an_aggregator_that_never_progresses_is_left_for_another() {
         .inject_always("GET node0", Fault::Reject(ErrorCode::NoReceipt, None));
     assert!(scenario.time_upload(2).await < 5.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_s_status_during_a_body_is_followed_by_a_lookup_at_the_same_url() {
+    for status in [499, 400] {
+        let mock = Mock::new(1);
+        mock.inject_times(
+            "PUT",
+            2,
+            Fault::Answer(status, b"Client Closed Request".into()),
+        );
+        let (client, device) = (mock.build_client(NODE_COUNT), mock.build_device());
+        (client.submit(device, [1], &Default::default()).await).unwrap();
+        assert_eq!(mock.count_requests("PUT node0"), 3);
+        assert_eq!(mock.count_requests("GET node0 /updates/"), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_forbids_every_body_is_left_after_three() {
+    let mock = Mock::new(1);
+    mock.inject_always("PUT", Fault::Answer(403, Vec::new()));
+    let (client, device) = (mock.build_client(1), mock.build_device());
+    let error = (client.submit(device, [1], &Default::default()).await).unwrap_err();
+    assert!(error.to_string().contains("HTTP status 403"), "{error}");
+    assert_eq!(mock.count_requests("PUT"), 3);
+}

@@ -7,10 +7,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from onesum import UnavailableError
+from onesum._native import draw_outage_pause
 
 # Until the service has answered once, the cause may be a wrong URL, and nothing is lost by failing.
 FIRST_REPLY_TIMEOUT_SECONDS = 300
-RETRY_DELAY_SECONDS = 1
 
 Result = TypeVar("Result")
 
@@ -27,4 +27,4 @@ def retry_during_outage(call: Callable[[], Result], timeout_seconds: float = mat
             if time.monotonic() >= expiry_time:
                 raise
             logger.warning("waiting for the service: %s", error)
-        time.sleep(RETRY_DELAY_SECONDS)
+        time.sleep(draw_outage_pause())
