@@ -17,7 +17,7 @@ const HEADERS: [(axum::http::HeaderName, &str); 2] = [
     // The reply's times are relative, so a cache that has lost its origin must not serve it.
     (
         CACHE_CONTROL,
-        "public, max-age=1, must-revalidate, stale-if-error=0",
+        "public, max-age=1, must-revalidate, stale-if-error=0, no-transform",
     ),
 ];
 const _: () = assert!(CHECK_IN_MAX_AGE.as_secs() == 1);

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::{self, Bound};
 
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range};
@@ -11,8 +11,14 @@ use onesum_protocol::api::ErrorCode;
 
 use crate::request_error::{RequestError, RequestResult};
 
-pub(super) const IMMUTABLE: [(header::HeaderName, &str); 1] =
-    [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+pub(super) const IMMUTABLE: [(header::HeaderName, &str); 1] = [(
+    header::CACHE_CONTROL,
+    "public, max-age=31536000, immutable, no-transform",
+)];
+
+/// Google Cloud CDN caches a file of over 10 MiB only if every part has the same `Last-Modified`. The entity
+/// tag identifies a file, so one date serves for all, on every aggregator.
+const LAST_MODIFIED: HeaderValue = HeaderValue::from_static("Sat, 01 Jan 2000 00:00:00 GMT");
 
 /// Serves a whole file, or its first satisfiable range. The bytes are shared, not copied.
 pub(super) async fn serve_file(
@@ -25,6 +31,7 @@ pub(super) async fn serve_file(
         .expect("quoted hexadecimal is an entity tag");
     let mut reply_headers = HeaderMap::new();
     reply_headers.typed_insert(etag.clone());
+    reply_headers.insert(header::LAST_MODIFIED, LAST_MODIFIED);
     reply_headers.typed_insert(headers::AcceptRanges::bytes());
     if headers
         .typed_get::<IfNoneMatch>()

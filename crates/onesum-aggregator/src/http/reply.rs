@@ -18,7 +18,8 @@ use prometheus::IntCounterVec;
 use crate::jitter::Jitter;
 use crate::request_error::{RequestError, RequestResult};
 
-pub(super) const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
+pub(super) const NO_STORE: [(header::HeaderName, &str); 1] =
+    [(header::CACHE_CONTROL, "no-store, no-transform")];
 
 /// The range of `Retry-After` under overload. It is random so that refused devices spread out.
 const OVERLOAD_RETRY_SECONDS: std::ops::RangeInclusive<u64> = 1..=4;
@@ -37,7 +38,7 @@ impl IntoResponse for RequestError {
             StatusCode::from_u16(self.problem.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let headers = [
             (header::CONTENT_TYPE, "application/problem+json"),
-            (header::CACHE_CONTROL, "no-store"),
+            (header::CACHE_CONTROL, "no-store, no-transform"),
         ];
         let mut response = (status, headers, Json(&self.problem)).into_response();
         response.extensions_mut().insert(self);

@@ -180,3 +180,21 @@ async fn waiting_downloads_share_one_read_and_its_timeout() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_node_serves_a_file_with_the_same_validators_and_forbids_its_transformation() {
+    let cluster = Cluster::with_models(2);
+    let nodes = [cluster.start_node().await, cluster.start_node().await];
+    let (round, digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
+    let signed = cluster.enclave.fixture.assign_model(round, digest);
+    assert_eq!(put_file(&nodes[0], round, &signed, FILE).await, None);
+    let mut validators = Vec::new();
+    for node in &nodes {
+        let url = node.url.clone() + &api::build_model_file_path(round, digest);
+        let reply = node.http.get(url).send().await.unwrap();
+        let get_header = |name| reply.headers()[name].to_str().unwrap().to_owned();
+        assert!(get_header("cache-control").ends_with("no-transform"));
+        validators.push(["etag", "last-modified"].map(get_header));
+    }
+    assert_eq!(validators[0], validators[1]);
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use http::header::{AGE, CONTENT_LENGTH, RETRY_AFTER, SERVER, VIA};
+use http::header::{AGE, CONTENT_LENGTH, RETRY_AFTER};
 use http::{Method, Request, Response};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use parking_lot::Mutex;
@@ -47,8 +47,8 @@ pub struct Aggregators {
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// When each URL last timed out.
     timeout_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
-    /// The URLs that have replied with a header that no aggregator sends.
-    proxied_urls: Arc<Mutex<BTreeSet<Url>>>,
+    /// The URLs that have not refused the size of an upload.
+    pub(super) admitting_urls: Arc<Mutex<BTreeSet<Url>>>,
     /// Set for requests whose replies depend on the epoch.
     pub(super) known_progress: Option<Arc<KnownProgress>>,
     /// Whether the URLs are download URLs, which get no witness and decide no refusal.
@@ -86,7 +86,7 @@ impl Aggregators {
             preferred_index: Arc::default(),
             reply_times: Arc::default(),
             timeout_times: Arc::default(),
-            proxied_urls: Arc::default(),
+            admitting_urls: Arc::default(),
             known_progress: None,
             is_cache: false,
             retry_timeout: options.retry_timeout,
@@ -319,10 +319,6 @@ impl Aggregators {
             .is_some_and(|replied_at| replied_at.elapsed() < MAX_REPLY_AGE)
     }
 
-    pub(super) fn is_proxied(&self, url_index: usize) -> bool {
-        self.proxied_urls.lock().contains(&self.urls[url_index])
-    }
-
     pub(super) fn record_timeout(&self, url_index: usize) {
         (self.timeout_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
     }
@@ -398,9 +394,6 @@ impl Aggregators {
             .map_err(|error| RequestError::Connection(error.to_string()))?;
         let response = self.transport.send(request).await?;
         (self.reply_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
-        if response.headers().contains_key(SERVER) || response.headers().contains_key(VIA) {
-            (self.proxied_urls.lock()).insert(self.urls[url_index].clone());
-        }
         Ok(response)
     }
 

@@ -20,15 +20,19 @@ const MAX_UNCHECKED_BYTES: usize = 64 << 10;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Aggregators {
-    /// Fails if a proxy refuses `upload_size` bytes at `path`, and no other URL admits them. Sends nothing
-    /// unless the last reply came through a proxy.
+    /// Fails if a proxy refuses `upload_size` bytes at `path`, and no other URL admits them. A proxy need not
+    /// add any header, so each URL is checked once.
     pub(crate) async fn check_body_limit(
         &self,
         path: &str,
         upload_size: usize,
     ) -> Result<(), ClientError> {
         let first_index = self.get_preferred_index();
-        if upload_size <= MAX_UNCHECKED_BYTES || !self.is_proxied(first_index) {
+        let is_checked = self
+            .admitting_urls
+            .lock()
+            .contains(&self.urls()[first_index]);
+        if upload_size <= MAX_UNCHECKED_BYTES || is_checked {
             return Ok(());
         }
         let mut failures = Vec::new();
@@ -36,6 +40,7 @@ impl Aggregators {
             let offer = self.offer_body(url_index, path, upload_size);
             match apply_timeout(REPLY_TIMEOUT, offer).await {
                 Ok(()) => {
+                    (self.admitting_urls.lock()).insert(self.urls()[url_index].clone());
                     self.set_preferred_index(url_index);
                     return Ok(());
                 }

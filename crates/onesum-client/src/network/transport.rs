@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use http::header::{EXPECT, USER_AGENT};
+use http::header::{ACCEPT_ENCODING, EXPECT, USER_AGENT};
 use http::uri::Scheme;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -107,6 +107,9 @@ impl Transport for HttpTransport {
         });
         let agent = HeaderValue::from_static(concat!("onesum/", env!("CARGO_PKG_VERSION")));
         request.headers_mut().entry(USER_AGENT).or_insert(agent);
+        // Without this header, a proxy may apply any content coding.
+        (request.headers_mut().entry(ACCEPT_ENCODING))
+            .or_insert(HeaderValue::from_static("identity"));
         let is_plaintext = request.uri().scheme() == Some(&Scheme::HTTP);
         let response = (self.0.request(request).await)
             .map_err(|error| classify_error(&error, is_plaintext))?;

@@ -10,7 +10,6 @@ use axum::extract::Request;
 use axum::routing::get;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use http::header::SERVER;
 use onesum_client::{
     Client, ClientError, ClientOptions, HttpTransport, RequestError, SubmitOptions, Transport,
 };
@@ -242,14 +241,12 @@ async fn a_proxy_s_body_limit_leaves_the_update_unused() {
     let direct_url = format!("http://{}/onesum", start_server(&mock, None).await);
     let base_path = mock.fixture.trust.build_base_path().unwrap();
     let origin = Arc::clone(&mock);
-    let proxy_header = [(SERVER, "nginx")];
-    let too_large = (StatusCode::PAYLOAD_TOO_LARGE, proxy_header.clone());
     let router = Router::new()
         .route(
             &format!("{base_path}{CURRENT_ROUND_PATH}"),
-            get(async move || (proxy_header, origin.describe_open_round())),
+            get(async move || origin.describe_open_round()),
         )
-        .fallback(too_large);
+        .fallback(StatusCode::PAYLOAD_TOO_LARGE);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());

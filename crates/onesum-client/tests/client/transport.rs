@@ -45,11 +45,12 @@ async fn start_upload(body: BodyStream) -> Exchange {
 }
 
 #[tokio::test]
-async fn a_request_names_its_host_and_the_user_agent() {
+async fn a_request_names_its_host_the_user_agent_and_the_only_content_coding() {
     let Exchange { address, head, .. } = start_upload(stream::pending().boxed()).await;
     assert!(head.starts_with("PUT /path HTTP/1.1\r\n"), "{head}");
     assert!(head.contains(&format!("host: {address}\r\n")), "{head}");
     assert!(head.contains("user-agent: onesum/"), "{head}");
+    assert!(head.contains("accept-encoding: identity\r\n"), "{head}");
 }
 
 #[tokio::test]
