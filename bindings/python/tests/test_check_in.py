@@ -1,5 +1,6 @@
 """A trainer publishes models, and devices find, verify and train on them."""
 
+import json
 import pickle
 import re
 import runpy
@@ -122,6 +123,34 @@ def test_the_manual_s_device_continues_if_another_process_has_joined_its_round(
     client.submit.assert_called_once()
 
 
+def run_command(cluster, *arguments):
+    options = ["--trust", cluster.directory / "trust.toml", f"--url={cluster.client.urls[0]}"]
+    command = [sys.executable, "-m", "onesum", *arguments, *options]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def test_a_pytorch_file_names_its_published_model_and_is_exported_again(cluster, device, tmp_path):
+    tensor = {"dtype": "F32", "shape": [2, 3], "data_offsets": [0, 24]}
+    header = {"__metadata__": {"format": "pt"}, "weight": tensor}
+    text = json.dumps(header, separators=(",", ":")).encode()
+    text += b" " * (-len(text) % 8)
+    original, exported = tmp_path / "original", tmp_path / "exported"
+    original.write_bytes(len(text).to_bytes(8, "little") + text + TENSORS["weight"].tobytes())
+    (tmp_path / "schema.json").write_text(SCHEMA.to_json())
+    downloads = ["--model", tmp_path / "download", "--export-pytorch", exported]
+    submission = ["submit", original, "--model", original, "--schema", tmp_path / "schema.json"]
+    submission += ["--device", device.path, "--receipt", tmp_path / "receipt"]
+    for arguments in (
+        ["publish-model", original, "--trainer-key", cluster.directory / "authority/trainer.key"],
+        ["check-in", "--device", device.path, "--training-seconds=0", "--wait", *downloads],
+        submission,
+        submission,
+    ):
+        process = run_command(cluster, *arguments)
+        assert process.returncode == 0, process.stderr
+    assert exported.read_bytes() == original.read_bytes()
+
+
 def test_a_misshapen_model_is_refused_and_leaves_its_round_free(cluster, tmp_path):
     tensors = TENSORS | {"weight": np.ones((3, 2), np.float32)}
     model, client = onesum.ModelFile(tensors), cluster.client
@@ -135,13 +164,8 @@ def test_a_misshapen_model_is_refused_and_leaves_its_round_free(cluster, tmp_pat
     (tmp_path / "model").write_bytes(model.to_bytes())
     key_path = cluster.directory / "authority/trainer.key"
     for command in ("publish-model", "set-model"):
-        arguments = [command, tmp_path / "model", "--round=60", f"--url={client.urls[0]}"]
-        arguments += ["--trust", cluster.directory / "trust.toml", "--trainer-key", key_path]
-        process = subprocess.run(
-            [sys.executable, "-m", "onesum", *arguments],
-            capture_output=True,
-            text=True,
-            check=False,
+        process = run_command(
+            cluster, command, tmp_path / "model", "--round=60", "--trainer-key", key_path
         )
         assert process.returncode == 1
         assert re.search(message, process.stderr), process.stderr

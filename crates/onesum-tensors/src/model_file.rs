@@ -126,6 +126,15 @@ impl ModelFile {
     pub fn parse_tensors(&self) -> Result<Vec<RawTensor<'_>>, SafetensorsError> {
         parse_safetensors(&self.bytes)
     }
+
+    /// Encodes the tensors with only the metadata `format: pt`, without which Hugging Face Accelerate refuses
+    /// a file that has any. The result has neither the settings nor this file's digest.
+    pub fn export_for_pytorch(&self) -> Result<Vec<u8>, SafetensorsError> {
+        format_with_metadata(
+            self.parse_tensors()?,
+            Some([("format".into(), "pt".into())].into()),
+        )
+    }
 }
 
 impl fmt::Debug for ModelFile {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use onesum_client::{
     CheckIn, CheckInOptions, Client, DeviceFile, Selection, read_key_file, read_receipt_file,
     read_trust_file, write_file_atomically,
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Where to write the round's verified model, for training and for `onesum submit --model`
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    /// Where to also write its tensors with the metadata that Hugging Face Accelerate requires
+    #[arg(long, value_name = "FILE", requires = "model")]
+    export_pytorch: Option<PathBuf>,
     /// The time that the download and the training take
     #[arg(long, value_name = "SECONDS", default_value_t = CheckInOptions::default().training_time.as_secs())]
     training_seconds: u64,
@@ -48,7 +51,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
     let device = Arc::new(DeviceFile::open(&arguments.device)?);
-    (arguments.model.as_deref()).map_or(Ok(()), check_model_path)?;
+    (arguments.model.iter().chain(&arguments.export_pytorch))
+        .try_for_each(|path| check_model_path(path))?;
+    ensure!(
+        arguments.model.is_none() || arguments.model != arguments.export_pytorch,
+        "--export-pytorch names the file of --model, which `onesum submit` needs; choose another path"
+    );
     let options = CheckInOptions {
         training_time: Duration::from_secs(arguments.training_seconds),
         uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
@@ -109,8 +117,14 @@ async fn accept_selection(
     let digest = Some(selection.announced_model).filter(|&digest| digest != ModelDigest::NONE);
     let mut settings = None;
     if let Some((path, digest)) = arguments.model.as_ref().zip(digest) {
-        let model = client.fetch_model(round, digest).await?;
+        let model =
+            (client.retry_if_waiting(arguments.wait, || client.fetch_model(round, digest))).await?;
         write_file_atomically(path, model.as_bytes())?;
+        if let Some(path) = &arguments.export_pytorch {
+            let file = (model.export_for_pytorch())
+                .context("--export-pytorch needs a safetensors model")?;
+            write_file_atomically(path, &file)?;
+        }
         settings = model.settings().map(str::to_owned);
     }
     display.finish();

@@ -7,10 +7,11 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, SubmitOptions, hash_model_file, npy, read_receipt_file,
-    write_file_atomically,
+    ClientError, DeviceFile, DeviceStore, ModelFile, SubmitOptions, hash_model_file, npy,
+    read_file, read_receipt_file, write_file_atomically,
 };
-use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber};
+use onesum_protocol::api::compute_max_model_size;
+use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber, Task};
 use serde_json::json;
 
 use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, parse_round};
@@ -74,29 +75,47 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     check_receipt_path(path)
         .with_context(|| format!("cannot write the receipt to {}", path.display()))?;
     let model = arguments.model.as_ref().map(hash_model_file).transpose()?;
-    let options = SubmitOptions {
-        round: arguments.round,
-        model: model.unwrap_or(ModelDigest::NONE),
-        uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
-        pace: arguments.pace,
-        wait_for_selection: arguments.wait_for_selection,
-    };
-
-    let (task, device_key) = (&client.trust().task, device.device().signing_key());
-    let encoded =
-        (arguments.encoding).encode_file(&arguments.update, task, device_key, options.model)?;
-    let invalid_reason = (encoded.as_ref())
-        .and_then(|update| update.invalid_reason.as_ref().map(ToString::to_string));
-
-    let result = runtime::block_on_current_thread(async {
-        Ok(match encoded {
-            Some(update) => client.submit_with_report(device, update, &options).await,
-            None => {
-                let update = npy::read_update(&arguments.update, task.layout())?;
-                client.submit_with_report(device, update, &options).await
-            }
+    let task = &client.trust().task;
+    let submit_with_model = |model| {
+        let options = SubmitOptions {
+            round: arguments.round,
+            model,
+            uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
+            pace: arguments.pace,
+            wait_for_selection: arguments.wait_for_selection,
+        };
+        let (device, device_key) = (device.clone(), device.device().signing_key());
+        let encoded =
+            (arguments.encoding).encode_file(&arguments.update, task, device_key, model)?;
+        let invalid_reason = (encoded.as_ref())
+            .and_then(|update| update.invalid_reason.as_ref().map(ToString::to_string));
+        runtime::block_on_current_thread(async {
+            let result = match encoded {
+                Some(update) => client.submit_with_report(device, update, &options).await,
+                None => {
+                    let update = npy::read_update(&arguments.update, task.layout())?;
+                    client.submit_with_report(device, update, &options).await
+                }
+            };
+            Ok((result, invalid_reason))
         })
-    })?;
+    };
+    let (mut result, mut invalid_reason) = submit_with_model(model.unwrap_or(ModelDigest::NONE))?;
+    // Neither error has used the update.
+    if let Err(
+        ClientError::WrongModel {
+            announced: expected,
+            ..
+        }
+        | ClientError::InconsistentModel {
+            bound: expected, ..
+        },
+    ) = result
+        && let Some(path) = &arguments.model
+        && hash_published_form(path, task) == Some(expected)
+    {
+        (result, invalid_reason) = submit_with_model(expected)?;
+    }
     display.finish();
     if let Err(
         error @ ClientError::UpdateReused {
@@ -138,6 +157,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the digest that `publish-model` gives the file, which encodes a safetensors file anew.
+fn hash_published_form(path: &Path, task: &Task) -> Option<ModelDigest> {
+    // A pipe cannot be read twice.
+    let bytes = read_file(
+        Some(path).filter(|path| path.is_file())?,
+        compute_max_model_size(task),
+    );
+    Some(ModelFile::import(bytes.ok()?, None).ok()?.digest())
 }
 
 /// Fails before the update is used up, and keeps a mistyped path from replacing another file.
