@@ -39,7 +39,7 @@ or three polls of 10 s on a phone.
 
 **What remains.** The update is used up like any that missed the deadline if the round has a sum after all, because the proxy was repaired in time and the device did not return. So it is if the proxy
 closes the connection before the stack reads the 413.
-`an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_it` is the expected failure.
+A member list without the device [has since ended that](budget-refunds.md): `an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_it`.
 
 No fix for the first case was written. These were considered:
 
