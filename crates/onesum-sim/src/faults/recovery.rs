@@ -18,6 +18,7 @@ use onesum_transport::build_client;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
+use super::disk::empty_directory;
 use super::etcd::configure_rejoin;
 use super::schedule::Component;
 use super::{FaultError, Injector, list_files};
@@ -51,6 +52,8 @@ impl Injector {
         };
         let awaited = format!("the formatting of {}", store.name);
         self.wait_until(&awaited, async || {
+            // A write that was in progress during the wipe can leave a blob, which a new disk lacks.
+            empty_directory(&self.get_disk(store)).ok()?;
             (format_store()
                 .await
                 .inspect_err(|error| tracing::debug!("{awaited}: {error}")))
