@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +18,7 @@ use rustix::process::geteuid;
 use tokio::time::sleep;
 
 use crate::cluster::{build_node_command, build_startup_error};
-use crate::process::NodeProcess;
+use crate::process::{NodeProcess, set_credentials};
 use crate::{
     ClusterError, Deployment, Node, Role, files, layout, manifest, ports, read_cluster_access,
 };
@@ -148,7 +147,17 @@ impl Deployment {
     ) -> Result<NodeProcess, ClusterError> {
         let mut command = build_node_command(&self.directory, program, node)?;
         if let Some((user, group)) = find_node_owner(&self.directory.join(&node.name))? {
-            command.uid(user).gid(group);
+            // Under deploy/systemd, a replica reads the trust file through that file's group.
+            let trust_path = self.directory.join(layout::TRUST_FILE);
+            let trust_file =
+                (trust_path.metadata()).map_err(files::map_io_error("read", &trust_path))?;
+            let needs_trust_group = node.role == Role::Enclave && trust_file.gid() != 0;
+            let extra_group = if needs_trust_group {
+                trust_file.gid()
+            } else {
+                group
+            };
+            set_credentials(&mut command, user, group, extra_group);
         }
         NodeProcess::spawn(command)
     }

@@ -81,6 +81,24 @@ impl Drop for NodeProcess {
     }
 }
 
+/// Has `command` run as `user` and `group`, with the one supplementary group `extra_group`.
+#[allow(
+    unsafe_code,
+    reason = "the standard library cannot set supplementary groups"
+)]
+pub(crate) fn set_credentials(command: &mut Command, user: u32, group: u32, extra_group: u32) {
+    // SAFETY: `setgroups` reads one group id from a live local, and the others take no pointer.
+    let change_credentials = move || match unsafe {
+        libc::setgroups(1, &extra_group) == 0 && libc::setgid(group) == 0 && libc::setuid(user) == 0
+    } {
+        true => Ok(()),
+        false => Err(io::Error::last_os_error()),
+    };
+    // SAFETY: the closure makes the calls that `CommandExt::uid` makes between fork and exec. It
+    // runs before the request of the parent-death signal, which a change of user would clear.
+    unsafe { command.pre_exec(change_credentials) };
+}
+
 #[allow(
     unsafe_code,
     reason = "only the child can request its parent-death signal"

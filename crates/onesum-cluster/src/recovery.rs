@@ -20,6 +20,7 @@ use onesum_protocol::{
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
 use onesum_storage::{LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::access::open_directory_volume;
 use crate::files::{self, Mode};
@@ -48,7 +49,7 @@ pub struct RecoveryReport {
     /// The task in the new epoch.
     pub task: Task,
     /// The stores that still have the old cluster id, because they are outside the deployment's
-    /// directory or failed. Each joins through `onesum set-store`.
+    /// directory, on a mount of their own, or failed. Each joins through `onesum set-store`.
     pub excluded_stores: Vec<(StoreId, StoreAddress)>,
 }
 
@@ -150,7 +151,8 @@ impl Deployment {
     }
 
     /// Opens the store at `address` if its directory is inside the deployment's, after resolving
-    /// links. Any other store may be in use by the deployment of which this one is a copy.
+    /// links, and on the mount of that directory or of the SQLite ledger. Any other store may be in
+    /// use by the deployment of which this one is a copy.
     fn open_own_volume(
         &self,
         access: &ClusterAccess,
@@ -169,9 +171,14 @@ impl Deployment {
         let resolve_path =
             |path: &Path| fs::canonicalize(path).map_err(files::map_io_error("resolve", path));
         let directory = resolve_path(&directory)?;
-        (directory.starts_with(resolve_path(&self.directory)?))
-            .then(|| open_directory_volume(&directory))
-            .transpose()
+        let mut own_mount_ids = vec![read_mount_id(&self.directory)?];
+        if let LedgerConfig::Sqlite { path } = &access.ledger {
+            own_mount_ids.push(read_mount_id(path)?);
+        }
+        (directory.starts_with(resolve_path(&self.directory)?)
+            && own_mount_ids.contains(&read_mount_id(&directory)?))
+        .then(|| open_directory_volume(&directory))
+        .transpose()
     }
 
     /// Returns the directory that the deployment's store server at `address` serves.
@@ -265,4 +272,11 @@ fn read_epochs(path: &Path) -> Result<EpochChain, ClusterError> {
         bytes => EpochChain::from_bytes(&bytes.map_err(files::map_io_error("read", path))?)
             .map_err(|error| ClusterError::from_contents(path, error)),
     }
+}
+
+/// Identifies the mount that holds `path`. Unlike the device number, it differs for a bind mount.
+fn read_mount_id(path: &Path) -> Result<u64, ClusterError> {
+    let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)
+        .map_err(|error| files::map_io_error("read", path)(error.into()))?;
+    Ok(status.stx_mnt_id)
 }
