@@ -27,7 +27,7 @@ use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::history::{COMMIT_ID_KEY, CompactionMargin, collect_commits};
 use super::pause_timer::PauseTimer;
-use super::reserve::{allocate_reserve, release_reserve};
+use super::reserve::Reserve;
 use super::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId, Operation,
     Position, Record, Snapshot, Transaction, Version, get_prefix_end,
@@ -225,7 +225,7 @@ impl Connections {
                     ErrorCode::DatabaseBusy | ErrorCode::DiskFull | ErrorCode::SystemIoFailure,
                 ) => {
                     if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) {
-                        release_reserve(path);
+                        Reserve::Start.release(path);
                     }
                     return Err(error.into());
                 }
@@ -338,7 +338,7 @@ impl Ledger for SqliteLedger {
         if matches!(result, Err(LedgerError::Full(_))) {
             if self.opened_at.elapsed() < START_DURATION {
                 let path = self.path.clone();
-                run_blocking(move || release_reserve(&path)).await;
+                run_blocking(move || Reserve::Start.release(&path)).await;
             }
             // After a checkpoint, the next commit reuses the WAL instead of extending it.
             let _ = self.checkpoint_wal().await;
@@ -353,7 +353,7 @@ impl Ledger for SqliteLedger {
     async fn maintain(&self) -> Result<(), LedgerError> {
         let current = self.read_snapshot(&[]).await?.position.version;
         let path = self.path.clone();
-        if let Err(error) = run_blocking(move || allocate_reserve(&path)).await {
+        if let Err(error) = run_blocking(move || Reserve::allocate_all(&path)).await {
             tracing::debug!(%error, "cannot allocate the ledger's reserve file");
         }
         if let Some(version) = self.compaction_margin.advance_to(current) {

@@ -161,10 +161,12 @@ async fn files_stay_small_over_many_rounds() {
     let total_size: u64 = files
         .map(|file| file.unwrap().metadata().unwrap().len())
         .sum();
-    // The reserve for a full disk has a fixed size, and holds no data.
-    let reserve = std::fs::metadata(directory.path().join("ledger.db.reserve"));
-    let reserve_size = reserve.map_or(0, |file| file.len());
-    assert!(reserve_size <= 4 << 20, "{reserve_size} bytes");
+    // The two reserves for a full disk have a fixed size, and hold no data.
+    let reserve_size: u64 = ["ledger.db.reserve", "ledger.db.retention.reserve"]
+        .map(|name| std::fs::metadata(directory.path().join(name)).map_or(0, |file| file.len()))
+        .iter()
+        .sum();
+    assert!(reserve_size <= 2 * (4 << 20), "{reserve_size} bytes");
     assert!(total_size - reserve_size < 5_000_000, "{total_size} bytes");
 }
 

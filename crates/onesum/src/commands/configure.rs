@@ -6,7 +6,7 @@ use onesum_admin::ConfigurationChange;
 use onesum_storage::{ClusterMap, StoreId, StoreState};
 use url::Url;
 
-use super::operator::run_on_verified_ledger;
+use super::operator::run_with_access;
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -35,7 +35,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|urls| urls.iter().map(Url::to_string).collect()),
         archive_ids: arguments.archive,
     };
-    let map = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+    let map = run_with_access(&arguments.aggregator, async |ledger, access| {
+        if change.retained_rounds.is_some() {
+            access.ledger.release_retention_reserve();
+        }
         Ok(ledger.configure(change).await?)
     })?;
     print_map(&map)?;
