@@ -81,7 +81,7 @@ pub(crate) enum Unready {
     )]
     RolledBack,
     #[error(
-        "the enclave replicas are in an earlier epoch than the ledger; if they are this deployment's, run `onesum permit` on their hosts as `onesum recover` has printed; otherwise correct `ledger` and `enclave_urls`"
+        "the enclave replicas are in an earlier epoch than the ledger; if `onesum recover` is waiting for them, run `onesum permit` on their hosts; if they have lost their state since, the task is halted, so run `onesum recover` and permit only its new epoch; otherwise correct `ledger` and `enclave_urls`"
     )]
     EpochNotPermitted,
     #[error(
