@@ -18,7 +18,7 @@ KNOWN_ISSUES = set(
 # A module's name has no hyphen.
 SCRIPTS = {str(path.relative_to(DIRECTORY)) for path in DIRECTORY.glob("*/*-*.py")}
 
-PORTS_PER_WORKER = 400
+PORTS_PER_WORKER = 100
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "16400")) + PORTS_PER_WORKER * WORKER_INDEX
 TIMEOUT_SECONDS = 900

@@ -84,10 +84,15 @@ class Cluster:
                 text = f"{key} = {value}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
             if has_proxies:
                 routes = {}
+                text += "\n[routes]\n"
                 for target in self.list_nodes("enclave", "store", "etcd"):
                     port = BASE_PORT + FIRST_PROXY_OFFSET + len(self.link_ports)
                     self.link_ports[name, target], routes[port] = port, self.ports[target]
-                    text = text.replace(f":{self.ports[target]}/", f":{port}/")
+                    url, proxy_url = (f"https://127.0.0.1:{each}/" for each in (routes[port], port))
+                    if target.startswith("enclave"):
+                        text = text.replace(url, proxy_url)
+                    else:
+                        text += f'"{url}" = "{proxy_url}"\n'
                 command = [sys.executable, __file__, json.dumps(routes)]
                 self.proxies[name] = subprocess.Popen(
                     command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
@@ -100,6 +105,7 @@ class Cluster:
         try:
             for name in self.list_nodes("etcd", "store", "enclave", "aggregator"):
                 self.start_node(name)
+            self.format_storage()
             self.wait_until_ready()
         except BaseException:
             self.__exit__()
@@ -114,6 +120,12 @@ class Cluster:
             proxy.wait()
         if self.is_temporary and not os.environ.get("ONESUM_KEEP_DIRECTORY"):
             shutil.rmtree(self.root, ignore_errors=True)
+
+    def format_storage(self):
+        """Repeats `onesum format` until etcd and the stores answer. `init` has formatted the local backend."""
+        deadline = time.monotonic() + 60
+        while self.get_config().with_name("format.pending").exists():
+            run_cli("format", "--config", self.get_config(), check=time.monotonic() > deadline)
 
     def read_nodes(self):
         nodes = tomllib.loads((self.directory / "nodes.toml").read_text())["node"]

@@ -6,6 +6,7 @@ The trigger takes the backup before the aggregator has run in the new epoch, and
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -92,6 +93,21 @@ class Hosts:
             time.sleep(0.2)
         return None
 
+    def recover_task(self):
+        command = [BINARY, "recover", self.root / "task", "--force"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as recovery:
+            try:
+                epochs_path = re.match(r"Copy (\S+) to", recovery.stdout.readline())[1]
+                for config in self.root.glob("machines/*/enclave-*/config.toml"):
+                    run_command(BINARY, "permit", epochs_path, "--config", config)
+                assert recovery.wait(120) == 0, "recover has failed"
+            finally:
+                recovery.kill()
+            output = recovery.stdout.read()
+        config = self.root / "machines/main/aggregator-0/config.toml"
+        for line in re.findall(r"onesum (set-store .*) --config CONFIG", output):
+            run_command(BINARY, *line.split(), "--config", config)
+
     def publish_round(self, devices, value, round_number=FIRST_ROUND):
         client = onesum.Client(self.root / "task/trust.toml", [URL])
         submit_updates(client, devices, [[value] * 4] * len(devices), round_number)
@@ -135,7 +151,7 @@ def check_promise(hosts):
     (pid,) = [process["pid"] for process in processes if process["name"] == "aggregator-0"]
     os.kill(pid, signal.SIGSTOP)
     try:
-        run_command(BINARY, "recover", hosts.root / "task", "--force")
+        hosts.recover_task()
         if not IS_CONTROL:
             run_command("cp", "-a", machines / "main", backup / "main")
     finally:

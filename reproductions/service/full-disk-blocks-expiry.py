@@ -14,7 +14,6 @@ from harness import (
     BINARY,
     IS_CONTROL,
     Deployment,
-    edit_file,
     fetch_url,
     publish_round,
     require,
@@ -33,7 +32,7 @@ if "ONESUM_IN_NAMESPACE" not in os.environ:
 
 def test(workspace):
     deployment = Deployment(workspace, BINARY)
-    deployment.initialize()
+    deployment.initialize("--defer-format")
     deployment.enroll(1001)
     storage = deployment.directory / "storage"
     storage.mkdir(exist_ok=True)
@@ -56,13 +55,10 @@ def test(workspace):
             run_command(
                 "dd", "if=/dev/zero", f"of={storage}/filler", "bs=4k", "count=20000", check=False
             )
-        for index in range(3):
-            edit_file(
-                deployment.directory / f"aggregator-{index}/config.toml",
-                "retained_rounds = 480",
-                "retained_rounds = 1",
-            )
         deployment.start(5, check=False)
+        command = ("configure", "--retained-rounds", 1, "--config", deployment.config)
+        if not wait_until(lambda: deployment.run(*command, check=False).returncode == 0, 60):
+            return f"expected configure to succeed; actual: {deployment.run(*command, check=False).stderr}"
         count_rounds = lambda: len({path.parent.name for path in storage.glob("**/results/*/*")})
         is_freed = wait_until(lambda: count_rounds() <= 1 and deployment.is_ready(0), 75)
         print(

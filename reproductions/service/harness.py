@@ -289,11 +289,11 @@ class Link:
         self.set_conditions()
         routes = dict(enumerate(target_ports, first_port))
         for index in aggregator_indices:
-            for port, target_port in routes.items():
-                edit_file(
-                    deployment.directory / f"aggregator-{index}/config.toml",
-                    f":{target_port}/",
-                    f":{port}/",
+            with open(deployment.directory / f"aggregator-{index}/config.toml", "a") as config:
+                config.write("\n[routes]\n")
+                config.writelines(
+                    f'"https://127.0.0.1:{target_port}" = "https://127.0.0.1:{port}"\n'
+                    for port, target_port in routes.items()
                 )
         deployment.workspace.spawn(
             self.path.stem,
@@ -402,29 +402,41 @@ class SystemdHost:
     def apply_tmpfiles(self):
         run_command("systemd-tmpfiles", f"--root={self.root}", "--create", "onesum.conf")
 
-    def start_node(self, name):
-        role = name.split("-")[0]
+    def get_user_options(self, role):
+        """Returns the options of `subprocess.Popen` that the role's unit implies."""
         read_table = lambda table: [
             line.split(":") for line in (self.root / "etc" / table).read_text().splitlines()
         ]
         user = next(row for row in read_table("passwd") if row[0] == f"onesum-{role}")
         groups = [int(row[2]) for row in read_table("group") if user[0] in row[3].split(",")]
+        return {
+            "user": int(user[2]),
+            "group": int(user[3]),
+            "extra_groups": groups,
+            "umask": 0o077,
+            "cwd": "/",
+        }
+
+    def start_node(self, name):
+        role = name.split("-")[0]
         self.processes[name] = self.deployment.workspace.spawn(
             name,
             self.deployment.binary,
             role,
             "--config",
             self.deployment.directory / name / ("etcd.yaml" if role == "etcd" else "config.toml"),
-            user=int(user[2]),
-            group=int(user[3]),
-            extra_groups=groups,
-            umask=0o077,
-            cwd="/",
+            **self.get_user_options(role),
         )
 
     def start_nodes(self):
         for path in sorted(self.deployment.directory.glob("*-[0-9]")):
             self.start_node(path.name)
+        # `init` has formatted the local backend. With etcd, the command fails until the servers answer.
+        config, deadline = self.deployment.config, time.monotonic() + 60
+        options = self.get_user_options("aggregator")
+        while config.with_name("format.pending").exists():
+            is_late = time.monotonic() > deadline
+            self.deployment.run("format", "--config", config, check=is_late, **options)
 
     def restart_and_check(self):
         """Restarts the nodes that have exited, as their units do. Returns whether an aggregator is ready."""

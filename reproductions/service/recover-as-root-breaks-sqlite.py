@@ -36,6 +36,7 @@ def test(workspace):
     for pattern in ["enclave-*/data/*", *([] if IS_CONTROL else ["storage/ledger/*"])]:
         for path in deployment.directory.glob(pattern):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+    deployment.run("restore", "--config", deployment.config, **host.get_user_options("aggregator"))
     print(deployment.run("recover", deployment.directory).stdout)
     paths = [
         *deployment.directory.glob("enclave-*/**/*"),

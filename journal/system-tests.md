@@ -1,0 +1,27 @@
+# The store and recovery scripts became system tests
+
+**Problem.** Forty-two scripts in `reproductions/recovery` and `reproductions/storage` each showed one bug of store bindings, with two harnesses. The cluster map
+removed the commands and keys that they used. Most checked an exit code, or that a sum existed.
+
+| Option | Verdict |
+|---|---|
+| Edit each script | It keeps tests of mechanisms that are gone, such as five variants of `--take-over-stores`. |
+| Rely on the Rust service tests | They were written with the map, and have no mounts, namespaces or second deployment on the live volumes. |
+| **Port each operator's situation to pytest** | Chosen. Variants become parameters, and every sum and member list is compared with the updates. |
+
+**What the port found.** Each of these was a regression of the cluster map, and is fixed.
+
+- `recover` of a restore test relabelled the live stores through bind mounts, and as root it could start no replica under deploy/systemd. See [the command](recovery-command.md).
+- [A lower retention could not free a full disk](bug-full-disk-blocks-lower-retention.md).
+- After the loss of the replicas' states in a recovered epoch, `/readyz` advised `onesum permit`, which could give that epoch a second ratchet. It now names `onesum recover`.
+
+Earlier entries name the scripts. Their scenarios are now in these modules of `tests/system`:
+
+| Module | Scripts |
+|---|---|
+| `test_disks.py` | copied-store-displaces-original, copy-displaces-added-store, recent-disk-copy-aborts-round, new-task-binds-store-without-certificate, replaced-directory-stays-unwritable |
+| `test_mounts.py` | failed- and hung-store-directory-blocks-start, slow-mount-restarts-aggregators, remounted-disk-stays-denied |
+| `test_store_changes.py` | store-moved-back-\*, restore-lets-original-displace-moved-store, one-path-names-two-directories, moved-\*-gets-removed-id, edited-directories-never-start, take-over-\*, failed-take-over-removes-live-store, archive-enlargement-stops-aggregators, enlarged-archive-blocks-restore, lost-only-store-blocks-removals, remove-lost-store-after-recovery |
+| `test_restores.py` | edited-list-drops-live-store, restore-ignores-store-changes-after-edit, emptied-stores-are-renumbered, old-backup-revives-removed-store, restore-revives-\*, recovery-refuses-added-store, lowered-retention-keeps-stale-mark, gap-hides-expired-rounds, restored-round-lacks-model-file, commands-succeed-\*, recovery-omits-unstartable-replicas |
+| `test_restore_tests.py` | drill-on-mounted-directories, drill-reaches-added-store, stopped-drill-erases-live-ratchet |
+| `test_name_resolution.py` | dead-nameserver-stops-service |
