@@ -2,12 +2,13 @@
 
 use std::process::ExitCode;
 
-use onesum_admin::ConfigurationChange;
+use onesum_admin::{Admin, ConfigurationChange};
+use onesum_state::ClusterAccess;
 use onesum_storage::{ClusterMap, StoreId, StoreState};
 use url::Url;
 
-use super::operator::run_with_access;
 use crate::output::print_line;
+use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,11 +36,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|urls| urls.iter().map(Url::to_string).collect()),
         archive_ids: arguments.archive,
     };
-    let map = run_with_access(&arguments.aggregator, async |ledger, access| {
-        if change.retained_rounds.is_some() {
-            access.ledger.release_retention_reserve();
-        }
-        Ok(ledger.configure(change).await?)
+    let access: ClusterAccess = arguments.aggregator.load_config()?;
+    // Opening a SQLite ledger already writes to it.
+    if change.retained_rounds.is_some() {
+        access.ledger.release_retention_reserve();
+    }
+    let map = runtime::block_on(async {
+        let admin = Admin::connect(&access).await?;
+        Ok(admin.verify_ledger().await?.configure(change).await?)
     })?;
     print_map(&map)?;
     Ok(ExitCode::SUCCESS)
