@@ -110,7 +110,8 @@ def test_the_disks_of_an_earlier_release_keep_their_checkpoints(create_deploymen
     deployment.start_nodes()
     deployment.wait_until_unready("onesum set-store store-")
     deployment.wait_for_stores([], refused_names=STORE_NAMES)
-    deployment.expect_refusal("repair", "onesum set-store store-0")
+    # The command fails as soon as any two stores have refused.
+    deployment.expect_refusal("repair", "has no label", "onesum set-store store-")
     for name, disk in zip(STORE_NAMES, disks, strict=True):
         deployment.expect_refusal(f"set-store {name} --address {disk.name}", name, "has no label")
         # A store that happened to get no checkpoint is empty.

@@ -219,9 +219,7 @@ def test_restore_names_a_model_that_was_lost_with_the_stores(create_deployment, 
     deployment.stop_nodes("aggregator")
     for disk in deployment.list_disks():
         empty_directory(disk)
-    deployment.expect_refusal(
-        ["restore", deployment.backup], "onesum set-store store-0", "--format"
-    )
+    deployment.expect_refusal(["restore", deployment.backup], "onesum set-store store-", "--format")
     for name in STORE_NAMES:
         deployment.run_admin("set-store", name, "--format")
     output = deployment.restore_ledger(deployment.backup)
