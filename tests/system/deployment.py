@@ -88,7 +88,7 @@ class Cohort:
 
     round_number: int
     device_ids: list
-    expected_sum: list
+    expected_sum: np.ndarray
 
 
 class Deployment:
@@ -429,28 +429,32 @@ class Deployment:
 
     def fill_round(self, member_count=MEMBER_COUNT, model=None):
         """Submits a different update from each of `member_count` devices to the open round."""
-        if missing_count := max(0, member_count - len(self.devices)):
+        round_number = self.create_client().fetch_open_round().round_number
+        cohort = Cohort(round_number, [], np.zeros(DIMENSION, np.int64))
+        self.add_members(cohort, member_count, model)
+        return cohort
+
+    def add_members(self, cohort, member_count, model=None):
+        first_index = len(cohort.device_ids)
+        if missing_count := max(0, first_index + member_count - len(self.devices)):
             enroller = onesum.Enroller(self.directory)
             self.devices += enroller.enroll_devices(missing_count, self.root / "devices")
-        client, devices = self.create_client(), self.devices[:member_count]
-        round_number = client.fetch_open_round().round_number
-        generator = np.random.default_rng(round_number)
+        client, devices = self.create_client(), self.devices[first_index:][:member_count]
+        generator = np.random.default_rng([cohort.round_number, first_index])
         updates = generator.integers(-1000, 1000, (member_count, DIMENSION), np.int32)
 
         def submit_update(device, update):
-            return client.submit(device, update, model=model, round_number=round_number)
+            return client.submit(device, update, model=model, round_number=cohort.round_number)
 
         with ThreadPoolExecutor(250) as pool:
             list(pool.map(submit_update, devices, updates))
-        print(time.strftime("%T"), f"round {round_number} has {member_count} receipts")
-        return Cohort(
-            round_number, sorted(device.id for device in devices), updates.sum(0).tolist()
-        )
+        cohort.device_ids += [device.id for device in devices]
+        cohort.expected_sum += updates.sum(0)
 
     def assert_published(self, cohort):
         result = self.create_client().audit_round(cohort.round_number, timeout=TIMEOUT_SECONDS)
-        assert result.sum.tolist() == cohort.expected_sum
-        assert sorted(result.member_ids) == cohort.device_ids
+        assert result.sum.tolist() == cohort.expected_sum.tolist()
+        assert sorted(result.member_ids) == sorted(cohort.device_ids)
 
     def publish_round(self, cohort=None):
         """Closes the round of `cohort`, or fills and closes the open one, and requires its exact sum."""

@@ -1,10 +1,13 @@
 """The loss of one zone of three, directly after the receipts, costs no round."""
 
 import json
+import os
 from collections import defaultdict
 
 import pytest
 
+# A placement that ignores zones puts both copies of one checkpoint in five into one zone.
+CHECKPOINT_COUNT = 15
 SERVER_ROLES = ["aggregator", "store", "etcd"]
 # The first letter of a host's name is its zone. Zone a has two of the four replicas.
 HOST_ROLES = {
@@ -27,17 +30,21 @@ def get_zone(node):
 def test_a_round_outlasts_the_loss_of_a_zone(create_deployment, lost_zone):
     deployment = create_deployment(hosts=HOSTS).start_service()
     cohort = deployment.fill_round()
+    stores, zones_by_digest = deployment.list_nodes("store"), defaultdict(dict)
+    for _ in range(CHECKPOINT_COUNT):
+        deployment.add_members(cohort, 1)
+        for node in stores:
+            for _, _, names in os.walk(node["directory"] / "data/checkpoints"):
+                for digest in (name for name in names if not name.startswith(".")):
+                    zones_by_digest[digest][node["name"]] = get_zone(node)
     # The other aggregators stop too, so the round needs its checkpoints, which no repair has touched.
     lost_nodes = [node for node in deployment.list_nodes() if get_zone(node) == lost_zone]
     deployment.stop_nodes("aggregator", *(node["name"] for node in lost_nodes))
 
-    # An uncommitted checkpoint may have one copy, but none has two copies in only one zone.
-    zones_by_digest = defaultdict(list)
-    for node in deployment.list_nodes("store"):
-        for path in node["directory"].glob("data/checkpoints/1/*/[0-9a-f]*"):
-            zones_by_digest[path.name].append(get_zone(node))
-    assert zones_by_digest
-    assert [zones for zones in zones_by_digest.values() if len(zones) > len(set(zones)) == 1] == []
+    # A superseded checkpoint may have one copy left, but none has two copies in only one zone.
+    placements = [list(zones.values()) for zones in zones_by_digest.values() if len(zones) > 1]
+    assert len(placements) >= CHECKPOINT_COUNT
+    assert [zones for zones in placements if len(set(zones)) == 1] == []
 
     # Two replicas are no quorum, so those of zone a return. Its stores and etcd member do not.
     aggregators = [
