@@ -1,0 +1,251 @@
+//! The log's commands. The next state is a function of the state and the command alone.
+
+use std::slice;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Hashable, RoundNumber};
+
+use crate::boundary::list_boundaries;
+use crate::chain::RequiredSigners;
+use crate::offer::apply_offers;
+use crate::successor::NewStatement;
+use crate::{
+    ChainError, Descriptor, Link, LinkKind, LinkProposal, LinkedOutcome, LogState, Offer,
+    OfferError, Outcome, Payload, Roster, RosterError, Successor, TaskId, TaskState, VerifiedState,
+    Vote, VoteError,
+};
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Decides which set's key a round releases, or that it releases none.
+    Release {
+        /// The task.
+        task_id: TaskId,
+        /// The task's `next_round`.
+        round: RoundNumber,
+        /// The decision.
+        release: Payload,
+    },
+    /// Ends a round that has a release decision, and describes the eighth round after it.
+    Outcome {
+        /// The task.
+        task_id: TaskId,
+        /// The task's `next_round`.
+        round: RoundNumber,
+        /// How the round ends.
+        verdict: Payload,
+        /// The signatures of a quorum of members on the round's [`SeedShare`].
+        seed_shares: Vec<Vote>,
+    },
+    /// Replaces the ballot key of one index.
+    Join(Box<Offer>),
+    /// Replaces the roster, and creates a link.
+    ChangeRoster(Box<RosterChange>),
+}
+
+impl Hashable for Command {
+    const CONTEXT: &'static str = "onesum v1 log command";
+}
+
+/// The fields of [`Command::ChangeRoster`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RosterChange {
+    /// The next roster.
+    pub roster: Roster,
+    /// Two current owners' signatures on [`LogState::propose_roster`].
+    pub owner_votes: Vec<Vote>,
+    /// One offer for each index that gets a new replica, in ascending order.
+    pub offers: Vec<Offer>,
+}
+
+/// What members sign to contribute to a selection seed.
+///
+/// It names no state, so an aggregator gets no other shares by deciding other commands first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct SeedShare {
+    /// The task.
+    pub task_id: TaskId,
+    /// The round whose outcome uses the share.
+    pub round: RoundNumber,
+}
+
+impl Hashable for SeedShare {
+    const CONTEXT: &'static str = "onesum v1 log seed share";
+}
+
+impl LogState {
+    /// Returns what the owners sign, and the hosts permit, to change to `roster`.
+    pub fn propose_roster(&self, roster: &Roster) -> LinkProposal {
+        LinkProposal::new(
+            self.link_digest,
+            self.recovery_count,
+            roster,
+            LinkKind::RosterChange,
+        )
+    }
+
+    /// Returns the descriptor and the release decision of `round`, which must be the task's next.
+    pub fn get_next_round(
+        &self,
+        task_id: TaskId,
+        round: RoundNumber,
+    ) -> Result<(&Descriptor, Option<&Payload>), CommandError> {
+        let task = self.tasks.get(&task_id).ok_or(CommandError::UnknownTask)?;
+        if round != task.next_round {
+            let next_round = task.next_round;
+            return Err(CommandError::OtherRound { next_round });
+        }
+        let descriptor = (task.descriptors.first()).ok_or(CommandError::RoundsExhausted)?;
+        Ok((descriptor, task.release.as_ref()))
+    }
+
+    fn get_task_mut(&mut self, task_id: TaskId) -> Result<&mut TaskState, CommandError> {
+        (self.tasks.get_mut(&task_id)).ok_or(CommandError::UnknownTask)
+    }
+}
+
+impl VerifiedState {
+    /// Applies `command`, with every check that needs neither a host's entries nor its permit.
+    pub fn apply_command(&self, command: &Command) -> Result<Successor, CommandError> {
+        let mut next = self.state().clone();
+        next.log_index = next.log_index.saturating_add(1);
+        let statement = match *command {
+            Command::Release {
+                task_id,
+                round,
+                ref release,
+            } => {
+                if next.get_next_round(task_id, round)?.1.is_some() {
+                    return Err(CommandError::ReleaseDecided);
+                }
+                next.get_task_mut(task_id)?.release = Some(release.clone());
+                None
+            }
+            Command::Outcome {
+                task_id,
+                round,
+                ref verdict,
+                ref seed_shares,
+            } => {
+                let share = SeedShare { task_id, round };
+                Some(self.apply_outcome(&mut next, share, verdict, seed_shares)?)
+            }
+            Command::Join(ref offer) => {
+                let (offers, indexes) = (slice::from_ref(&**offer), [offer.replica_index()]);
+                next.ballot_keys = apply_offers(
+                    offers,
+                    &indexes,
+                    self.digest(),
+                    &next.roster,
+                    next.ballot_keys,
+                )?;
+                next.epoch = next.epoch.saturating_add(1);
+                None
+            }
+            Command::ChangeRoster(ref change) => Some(self.apply_roster(&mut next, change)?),
+        };
+        let voting_keys = &self.state().roster.authorities.voting_keys;
+        Ok(Successor {
+            state: next,
+            statement,
+            signers: RequiredSigners {
+                keys: voting_keys.iter().copied().map(Some).collect(),
+                count: self.replica_set().quorum_size(),
+            },
+            outcomes: self.certified().outcomes.clone(),
+            links: self.certified().links.clone(),
+        })
+    }
+
+    fn apply_outcome(
+        &self,
+        next: &mut LogState,
+        share: SeedShare,
+        verdict: &Payload,
+        seed_shares: &[Vote],
+    ) -> Result<NewStatement, CommandError> {
+        let (&descriptor, Some(_)) = next.get_next_round(share.task_id, share.round)? else {
+            return Err(CommandError::ReleaseUndecided);
+        };
+        self.verify_member_votes(seed_shares, &share)?;
+        let task = next.get_task_mut(share.task_id)?;
+        let outcome = Outcome {
+            descriptor,
+            previous_digest: task.last_outcome_digest,
+            verdict: verdict.clone(),
+        };
+        task.next_round = task.next_round.next();
+        task.descriptors.remove(0);
+        (task.release, task.last_outcome_digest) = (None, Some(outcome.digest()));
+        next.describe_rounds(Digest::hash_in_context(
+            "onesum v1 log seed shares",
+            &seed_shares,
+        ));
+        Ok(NewStatement::Outcome(LinkedOutcome {
+            link_digest: next.link_digest,
+            outcome,
+        }))
+    }
+
+    fn apply_roster(
+        &self,
+        next: &mut LogState,
+        change: &RosterChange,
+    ) -> Result<NewStatement, CommandError> {
+        let (state, roster) = (self.state(), &change.roster);
+        let new_indexes = state.roster.list_new_indexes(roster)?;
+        let proposal = state.propose_roster(roster);
+        self.chain()
+            .verify_proposal(&proposal, &change.owner_votes)?;
+        let quorum_size = roster.validate()?.quorum_size();
+        let remaining_members = (state.ballot_keys.iter().zip(0..))
+            .filter(|(key, index)| key.is_some() && !new_indexes.contains(index));
+        if remaining_members.count() < quorum_size {
+            return Err(CommandError::TooFewRemainingMembers { quorum_size });
+        }
+        let ballot_keys = state.ballot_keys.clone();
+        next.ballot_keys = apply_offers(
+            &change.offers,
+            &new_indexes,
+            self.digest(),
+            roster,
+            ballot_keys,
+        )?;
+        let boundaries = list_boundaries(state, state.recovery_count);
+        let link = Link::new(proposal, next.log_index, &next.ballot_keys, &boundaries);
+        (next.link_digest, next.roster) = (link.digest(), roster.clone());
+        next.epoch = next.epoch.saturating_add(1);
+        Ok(NewStatement::Link {
+            link,
+            owner_votes: change.owner_votes.clone(),
+            boundaries,
+        })
+    }
+}
+
+/// Why a command is invalid in a state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CommandError {
+    #[error("no task has this task_id")]
+    UnknownTask,
+    #[error("the task's next_round is {next_round}")]
+    OtherRound { next_round: RoundNumber },
+    #[error("the task has used every round of this recovery_count")]
+    RoundsExhausted,
+    #[error("the round already has a release decision")]
+    ReleaseDecided,
+    #[error("the round has no release decision")]
+    ReleaseUndecided,
+    #[error("seed_shares is invalid: {0}")]
+    InvalidSeedShares(#[from] VoteError),
+    #[error(transparent)]
+    InvalidOffer(#[from] OfferError),
+    #[error("the roster is invalid: {0}")]
+    InvalidRoster(#[from] RosterError),
+    #[error(transparent)]
+    InvalidLink(#[from] ChainError),
+    #[error("fewer than {quorum_size} current members remain in the roster")]
+    TooFewRemainingMembers { quorum_size: usize },
+}

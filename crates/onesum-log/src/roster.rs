@@ -1,0 +1,161 @@
+//! Who the replicas and owners are, and how many replicas make a quorum.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
+
+/// The limit on a roster's `enrolment_keys`, and on its `measurements`.
+const MAX_LIST_LENGTH: usize = 16;
+
+/// The number of replicas, with its quorum. Two quorums share at least two replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReplicaSet {
+    /// Four replicas, with a quorum of three.
+    ThreeOfFour,
+    /// Six replicas, with a quorum of four.
+    FourOfSix,
+}
+
+impl ReplicaSet {
+    /// Returns the set with `replica_count` replicas.
+    pub fn from_count(replica_count: usize) -> Result<Self, RosterError> {
+        match replica_count {
+            4 => Ok(Self::ThreeOfFour),
+            6 => Ok(Self::FourOfSix),
+            _ => Err(RosterError::UnsupportedReplicaCount { replica_count }),
+        }
+    }
+
+    /// The number of replicas.
+    pub fn replica_count(self) -> u8 {
+        match self {
+            Self::ThreeOfFour => 4,
+            Self::FourOfSix => 6,
+        }
+    }
+
+    /// The number of votes in a certificate.
+    pub fn quorum_size(self) -> usize {
+        usize::from(self.replica_count()) / 2 + 1
+    }
+
+    /// The number of replicas that a quorum can omit.
+    pub fn spare_count(self) -> usize {
+        usize::from(self.replica_count()) - self.quorum_size()
+    }
+}
+
+/// The keys of a roster that authorize the next link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Authorities {
+    /// The replicas' voting keys, by replica index.
+    pub voting_keys: Vec<PublicKey>,
+    /// The owners' keys.
+    pub owner_keys: [PublicKey; OWNER_KEY_COUNT],
+}
+
+impl Authorities {
+    /// Checks the keys, and returns the replica set.
+    pub fn validate(&self) -> Result<ReplicaSet, RosterError> {
+        let replica_set = ReplicaSet::from_count(self.voting_keys.len())?;
+        require_distinct_keys(self.voting_keys.iter().chain(&self.owner_keys))?;
+        Ok(replica_set)
+    }
+}
+
+/// The keys and binaries that only a link can change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// The task digest of the first trust file.
+    pub deployment_id: Digest,
+    /// The voting and owner keys.
+    pub authorities: Authorities,
+    /// The keys that sign attestations, by replica index.
+    pub platform_keys: Vec<PublicKey>,
+    /// The keys that sign device credentials.
+    pub enrolment_keys: Vec<PublicKey>,
+    /// The digests of the enclave binaries that may join.
+    pub measurements: Vec<Digest>,
+}
+
+impl Hashable for Roster {
+    const CONTEXT: &'static str = "onesum v1 log roster";
+}
+
+impl Roster {
+    /// Checks the keys and the lengths of the lists, and returns the replica set.
+    pub fn validate(&self) -> Result<ReplicaSet, RosterError> {
+        let replica_set = self.authorities.validate()?;
+        if self.platform_keys.len() != self.authorities.voting_keys.len() {
+            return Err(RosterError::PlatformKeyCount);
+        }
+        let lengths = [self.enrolment_keys.len(), self.measurements.len()];
+        if (lengths.iter()).any(|length| !(1..=MAX_LIST_LENGTH).contains(length)) {
+            return Err(RosterError::ListLength);
+        }
+        require_distinct_keys(self.platform_keys.iter().chain(&self.enrolment_keys))?;
+        Ok(replica_set)
+    }
+
+    /// Returns the platform key and the voting key of `replica_index`.
+    pub(crate) fn get_replica_keys(&self, replica_index: u8) -> Option<[PublicKey; 2]> {
+        let index = usize::from(replica_index);
+        let voting_key = self.authorities.voting_keys.get(index)?;
+        Some([*self.platform_keys.get(index)?, *voting_key])
+    }
+
+    /// Checks that `next` may replace this roster, and lists the indexes that get a new replica.
+    pub(crate) fn list_new_indexes(&self, next: &Self) -> Result<Vec<u8>, RosterError> {
+        let replica_set = next.validate()?;
+        if next.deployment_id != self.deployment_id {
+            return Err(RosterError::OtherDeployment);
+        }
+        if next.platform_keys.len() < self.platform_keys.len() {
+            return Err(RosterError::FewerReplicas);
+        }
+        let is_in_use = |key: &PublicKey| {
+            self.platform_keys.contains(key) || self.authorities.voting_keys.contains(key)
+        };
+        (0..replica_set.replica_count())
+            .filter(|&index| next.get_replica_keys(index) != self.get_replica_keys(index))
+            .map(|replica_index| {
+                let mut keys = next.get_replica_keys(replica_index).into_iter().flatten();
+                match keys.any(|key| is_in_use(&key)) {
+                    true => Err(RosterError::ReusedKey { replica_index }),
+                    false => Ok(replica_index),
+                }
+            })
+            .collect()
+    }
+}
+
+fn require_distinct_keys<'a>(
+    mut keys: impl Iterator<Item = &'a PublicKey>,
+) -> Result<(), RosterError> {
+    let mut seen_keys = BTreeSet::new();
+    match keys.find(|&key| !key.is_strong() || !seen_keys.insert(key)) {
+        Some(&key) => Err(RosterError::WeakOrRepeatedKey { key }),
+        None => Ok(()),
+    }
+}
+
+/// Why a roster was rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RosterError {
+    #[error("voting_keys has {replica_count} entries; expected 4 or 6")]
+    UnsupportedReplicaCount { replica_count: usize },
+    #[error("platform_keys and voting_keys differ in length")]
+    PlatformKeyCount,
+    #[error("enrolment_keys and measurements must each have 1 to {MAX_LIST_LENGTH} entries")]
+    ListLength,
+    #[error("the key {key} is weak or repeated")]
+    WeakOrRepeatedKey { key: PublicKey },
+    #[error("deployment_id is that of another deployment")]
+    OtherDeployment,
+    #[error("the number of replicas cannot decrease")]
+    FewerReplicas,
+    #[error("the new replica {replica_index} has a key of the current roster")]
+    ReusedKey { replica_index: u8 },
+}

@@ -1,0 +1,485 @@
+//! Known keys, replicas with a simulated host and disk, and an honest aggregator.
+
+#![allow(dead_code, reason = "each test binary uses a part")]
+
+use std::convert::Infallible;
+
+use onesum_log::*;
+use onesum_protocol::{
+    Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, Hashable, PublicKey, RoundNumber, Signed,
+    SigningKey,
+};
+
+pub const DEPLOYMENT_ID: Digest = Digest([1; 32]);
+pub const MEASUREMENT: Digest = Digest([2; 32]);
+const SPEC_DIGESTS: [Digest; 2] = [Digest([3; 32]), Digest([4; 32])];
+const MAX_TIMEOUT_COUNT: usize = 4;
+
+fn derive_seed(role: &str, id: [u8; 2]) -> [u8; 32] {
+    Digest::hash_in_context("onesum test key", &(role, id)).0
+}
+
+pub fn derive_ballot_seed(key_id: u8) -> [u8; 32] {
+    derive_seed("ballot", [key_id, 0])
+}
+
+pub fn derive_ballot_key(key_id: u8) -> SigningKey {
+    SigningKey::from_seed(&derive_ballot_seed(key_id))
+}
+
+pub fn derive_owner_key(owner_id: u8) -> SigningKey {
+    SigningKey::from_seed(&derive_seed("owner", [owner_id, 0]))
+}
+
+/// A platform secret. A replacement of the replica at `index` has the next `generation`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Platform {
+    pub index: u8,
+    pub generation: u8,
+}
+
+impl Platform {
+    pub fn new(index: u8, generation: u8) -> Self {
+        Self { index, generation }
+    }
+
+    pub fn derive_voting_key(self) -> SigningKey {
+        SigningKey::from_seed(&derive_seed("voting", [self.index, self.generation]))
+    }
+
+    pub fn derive_platform_key(self) -> SigningKey {
+        SigningKey::from_seed(&derive_seed("platform", [self.index, self.generation]))
+    }
+}
+
+/// Lists the platform of each index, given its generation.
+pub fn list_platforms(generations: &[u8]) -> impl Iterator<Item = Platform> {
+    (generations.iter().zip(0..)).map(|(&generation, index)| Platform { index, generation })
+}
+
+pub fn build_roster(generations: &[u8]) -> Roster {
+    let list_keys = |derive_key: fn(Platform) -> SigningKey| {
+        (list_platforms(generations).map(|platform| derive_key(platform).public_key())).collect()
+    };
+    Roster {
+        deployment_id: DEPLOYMENT_ID,
+        authorities: Authorities {
+            voting_keys: list_keys(Platform::derive_voting_key),
+            owner_keys: [0, 1, 2].map(|owner_id| derive_owner_key(owner_id).public_key()),
+        },
+        platform_keys: list_keys(Platform::derive_platform_key),
+        enrolment_keys: vec![SigningKey::from_seed(&[5; 32]).public_key()],
+        measurements: vec![MEASUREMENT],
+    }
+}
+
+pub fn build_anchor(replica_count: u8) -> TrustAnchor {
+    TrustAnchor {
+        deployment_id: DEPLOYMENT_ID,
+        authorities: build_roster(&vec![0; replica_count.into()]).authorities,
+    }
+}
+
+pub fn build_genesis_base(replica_count: u8) -> RecoveryBase {
+    RecoveryBase::Genesis {
+        roster: build_roster(&vec![0; replica_count.into()]).into(),
+        spec_digests: SPEC_DIGESTS.to_vec(),
+    }
+}
+
+pub fn build_recovery_base(state: &VerifiedState, absent_indexes: &[u8]) -> RecoveryBase {
+    RecoveryBase::State {
+        certified: state.certified().clone().into(),
+        absent_indexes: absent_indexes.to_vec(),
+    }
+}
+
+pub fn sign_as_owners(proposal: &LinkProposal) -> Vec<Vote> {
+    let sign = |owner_id| Vote::sign(proposal, owner_id, &derive_owner_key(owner_id));
+    vec![sign(0), sign(2)]
+}
+
+pub fn get_task_id(task_index: usize) -> TaskId {
+    TaskId::compute(SPEC_DIGESTS[task_index], task_index as u64, DEPLOYMENT_ID)
+}
+
+pub fn get_task(state: &VerifiedState, task_index: usize) -> &TaskState {
+    &state.state().tasks[&get_task_id(task_index)]
+}
+
+pub fn build_payload(value: u8) -> Payload {
+    Payload::new(vec![value]).unwrap()
+}
+
+pub fn build_release(state: &VerifiedState, task_index: usize, set_id: u8) -> Command {
+    Command::Release {
+        task_id: get_task_id(task_index),
+        round: get_task(state, task_index).next_round,
+        release: build_payload(set_id),
+    }
+}
+
+pub fn build_adoption(state: &VerifiedState) -> Request {
+    Request::AdoptState(state.certified().clone().into())
+}
+
+#[derive(Clone, Debug)]
+pub struct TestHost {
+    pub platform: Platform,
+    pub measurement: Digest,
+    pub permit: Option<Digest>,
+    /// Without entries, no release is valid.
+    pub has_entries: bool,
+}
+
+impl Host for TestHost {
+    fn check_release(&self, _: &Descriptor, _: &Payload) -> Result<(), String> {
+        (self.has_entries.then_some(())).ok_or_else(|| "no entries".to_owned())
+    }
+
+    /// A verdict is justified if its value is at least that of the release.
+    fn check_verdict(
+        &self,
+        _: &Descriptor,
+        release: &Payload,
+        verdict: &Payload,
+    ) -> Result<(), String> {
+        ((verdict.as_bytes() >= release.as_bytes()).then_some(()))
+            .ok_or_else(|| "unjustified".to_owned())
+    }
+
+    fn get_permit(&self) -> Option<Digest> {
+        self.permit
+    }
+
+    fn attest_key(&self, ballot_key: PublicKey) -> Signed<Attestation> {
+        let attestation = Attestation {
+            deployment_id: DEPLOYMENT_ID,
+            replica_index: self.platform.index,
+            measurement: self.measurement,
+            memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
+            ballot_key,
+        };
+        Signed::sign(attestation, &self.platform.derive_platform_key())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub replica: Replica,
+    pub config: ReplicaConfig,
+    pub host: TestHost,
+    pub disk: Vec<u8>,
+}
+
+impl Process {
+    pub fn start_empty(anchor: &TrustAnchor, platform: Platform, key_id: u8) -> Self {
+        let config = ReplicaConfig {
+            anchor: anchor.clone(),
+            replica_index: platform.index,
+            voting_key: platform.derive_voting_key(),
+        };
+        let mut process = Self {
+            replica: Replica::start_empty(config.clone(), &derive_ballot_seed(key_id)),
+            config,
+            host: TestHost {
+                platform,
+                measurement: MEASUREMENT,
+                permit: None,
+                has_entries: true,
+            },
+            disk: Vec::new(),
+        };
+        process.send(&Request::GetState).unwrap();
+        process
+    }
+
+    /// Restarts from `disk`. The replica takes the key of `key_id` only if its own was replaced.
+    pub fn restart(&mut self, key_id: u8) {
+        let seed = derive_ballot_seed(key_id);
+        self.replica = Replica::restore(self.config.clone(), &self.disk, &seed).unwrap();
+        self.send(&Request::GetState).unwrap();
+    }
+
+    /// Sends `request` through the codec, and stores the record before the reply.
+    pub fn send(&mut self, request: &Request) -> Result<Reply, Refusal> {
+        let request = Request::from_bytes(&request.to_bytes()).unwrap();
+        let Ok(response) = (self.replica.handle_request(&request, &self.host)).commit(|bytes| {
+            self.disk = bytes.to_vec();
+            Ok::<_, Infallible>(())
+        });
+        self.host
+            .permit
+            .take_if(|permit| self.replica.has_used_permit(*permit));
+        Response::from_bytes(&response.to_bytes()).unwrap().0
+    }
+
+    pub fn request_vote(&mut self, request: &Request) -> Result<Vote, Refusal> {
+        match self.send(request)? {
+            Reply::Vote(vote) => Ok(vote),
+            reply => panic!("expected a vote, got {reply:?}"),
+        }
+    }
+
+    pub fn request_state_vote(&mut self, request: &Request) -> Result<StateVote, Refusal> {
+        match self.send(request)? {
+            Reply::StateVote(vote) => Ok(vote),
+            reply => panic!("expected a state vote, got {reply:?}"),
+        }
+    }
+
+    pub fn request_offer(&mut self, target_digest: Digest) -> Result<Offer, Refusal> {
+        match self.send(&Request::OfferKey { target_digest })? {
+            Reply::Offer(offer) => Ok(*offer),
+            reply => panic!("expected an offer, got {reply:?}"),
+        }
+    }
+
+    /// Has the replica adopt `state`, and returns its offer for that state.
+    pub fn offer_key(&mut self, state: &VerifiedState) -> Result<Offer, Refusal> {
+        self.send(&build_adoption(state))?;
+        self.request_offer(state.digest())
+    }
+}
+
+/// The process at each index's address, if one answers there.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub anchor: TrustAnchor,
+    pub processes: [Option<Process>; 6],
+}
+
+impl Cluster {
+    /// Starts empty replicas, each with its index as the id of its ballot key.
+    pub fn start_empty(replica_count: u8) -> Self {
+        let anchor = build_anchor(replica_count);
+        let processes = [0, 1, 2, 3, 4, 5].map(|index| {
+            (index < replica_count)
+                .then(|| Process::start_empty(&anchor, Platform::new(index, 0), index))
+        });
+        Self { anchor, processes }
+    }
+
+    /// Starts replicas that have adopted a genesis with two tasks.
+    pub fn start(replica_count: u8) -> (Self, VerifiedState) {
+        let mut cluster = Self::start_empty(replica_count);
+        let state = cluster
+            .recover_log(build_genesis_base(replica_count), 0)
+            .unwrap();
+        (cluster, state)
+    }
+
+    pub fn get_process(&mut self, index: u8) -> &mut Process {
+        self.processes[usize::from(index)].as_mut().unwrap()
+    }
+
+    pub fn iter_processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.processes.iter_mut().flatten()
+    }
+
+    /// Starts an empty process on `platform`, and returns the one that had its address.
+    pub fn start_process(&mut self, platform: Platform, key_id: u8) -> Option<Process> {
+        let process = Process::start_empty(&self.anchor, platform, key_id);
+        self.processes[usize::from(platform.index)].replace(process)
+    }
+
+    pub fn write_permits(&mut self, proposal: &LinkProposal) {
+        (self.iter_processes()).for_each(|process| process.host.permit = Some(proposal.digest()));
+    }
+
+    pub fn adopt_state(&mut self, state: &VerifiedState) {
+        for process in self.iter_processes() {
+            process.send(&build_adoption(state)).unwrap();
+        }
+    }
+
+    /// Runs a proposer. Returns `None` if it has no result after several timeouts.
+    pub fn propose(
+        &mut self,
+        state: &VerifiedState,
+        command: Command,
+    ) -> Option<Result<Decision, Refusal>> {
+        let mut proposer = Proposer::new(state.clone(), command);
+        for _ in 0..MAX_TIMEOUT_COUNT {
+            while self.deliver_calls(&mut proposer) {}
+            if let Some(result) = proposer.get_result() {
+                return Some(result);
+            }
+            proposer.handle_timeout();
+        }
+        None
+    }
+
+    /// Delivers the calls that are due, and returns whether there were any.
+    pub fn deliver_calls(&mut self, proposer: &mut Proposer) -> bool {
+        let calls = proposer.take_calls();
+        for call in &calls {
+            if let Some(process) = &mut self.processes[usize::from(call.replica_index)] {
+                proposer.handle_response(call, Response(process.send(&call.request)));
+            }
+        }
+        !calls.is_empty()
+    }
+
+    /// Returns the state after `command`, which must be the one that is decided.
+    pub fn decide(&mut self, state: &VerifiedState, command: Command) -> VerifiedState {
+        let decision = self.propose(state, command.clone()).unwrap().unwrap();
+        assert_eq!(decision.command, Some(command));
+        decision.state
+    }
+
+    /// Collects seed shares, and builds the outcome of the task's next round.
+    pub fn build_outcome(
+        &mut self,
+        state: &VerifiedState,
+        task_index: usize,
+        verdict: u8,
+    ) -> Command {
+        let (task_id, round) = (
+            get_task_id(task_index),
+            get_task(state, task_index).next_round,
+        );
+        let request = Request::GetSeedShare { task_id, round };
+        let shares =
+            (self.iter_processes()).filter_map(|process| process.request_vote(&request).ok());
+        Command::Outcome {
+            task_id,
+            round,
+            verdict: build_payload(verdict),
+            seed_shares: shares.take(state.replica_set().quorum_size()).collect(),
+        }
+    }
+
+    pub fn finish_round(&mut self, state: &VerifiedState, task_index: usize) -> VerifiedState {
+        let state = self.decide(state, build_release(state, task_index, 0));
+        let outcome = self.build_outcome(&state, task_index, 0);
+        self.decide(&state, outcome)
+    }
+
+    pub fn join_replica(&mut self, state: &VerifiedState, index: u8) -> VerifiedState {
+        let offer = self.get_process(index).offer_key(state).unwrap();
+        self.decide(state, Command::Join(offer.into()))
+    }
+
+    /// Writes permits, and collects the offers for a genesis or recovery.
+    pub fn prepare_recovery(&mut self, base: RecoveryBase, recovery_count: u32) -> RecoveryRequest {
+        let proposal = base.to_proposal(recovery_count);
+        self.write_permits(&proposal);
+        RecoveryRequest {
+            base,
+            recovery_count,
+            owner_votes: sign_as_owners(&proposal),
+            offers: (self.iter_processes())
+                .filter_map(|process| process.request_offer(proposal.digest()).ok())
+                .collect(),
+        }
+    }
+
+    /// Has every process sign `request`, and returns the certified state.
+    pub fn certify_recovery(
+        &mut self,
+        request: &RecoveryRequest,
+    ) -> Result<VerifiedState, Refusal> {
+        let successor = request.compute_successor(&self.anchor)?;
+        let request = Request::SignLink(request.clone().into());
+        let votes: Vec<_> = (self.iter_processes())
+            .map(|process| process.request_state_vote(&request))
+            .collect::<Result<_, _>>()?;
+        Ok(VerifiedState::verify(
+            &self.anchor,
+            &successor.assemble(&votes).unwrap(),
+        )?)
+    }
+
+    pub fn recover_log(
+        &mut self,
+        base: RecoveryBase,
+        recovery_count: u32,
+    ) -> Result<VerifiedState, Refusal> {
+        let request = self.prepare_recovery(base, recovery_count);
+        let state = self.certify_recovery(&request)?;
+        self.adopt_state(&state);
+        Ok(state)
+    }
+}
+
+pub fn build_roster_change(state: &VerifiedState, roster: Roster, offers: Vec<Offer>) -> Command {
+    let owner_votes = sign_as_owners(&state.state().propose_roster(&roster));
+    Command::ChangeRoster(Box::new(RosterChange {
+        roster,
+        owner_votes,
+        offers,
+    }))
+}
+
+/// Signs `statement` with the ballot keys of the first quorum of the members of `state`.
+pub fn forge_member_votes(state: &VerifiedState, statement: &impl Hashable) -> Vec<Vote> {
+    (state.state().ballot_keys.iter().zip(0..))
+        .filter_map(|(&key, index)| Some((index, find_key_id(key?))))
+        .take(state.replica_set().quorum_size())
+        .map(|(index, key_id)| Vote::sign(statement, index, &derive_ballot_key(key_id)))
+        .collect()
+}
+
+pub fn find_key_id(ballot_key: PublicKey) -> u8 {
+    (0..=u8::MAX)
+        .find(|&key_id| derive_ballot_key(key_id).public_key() == ballot_key)
+        .unwrap()
+}
+
+pub fn forge_ballot(state: &VerifiedState, number: u64) -> Ballot {
+    let state_digest = state.digest();
+    let endorsements = match number {
+        0 => Vec::new(),
+        _ => forge_member_votes(
+            state,
+            &BallotNumber {
+                state_digest,
+                number,
+            },
+        ),
+    };
+    Ballot {
+        number,
+        endorsements,
+    }
+}
+
+pub fn forge_proof<const PHASE: u8>(
+    state: &VerifiedState,
+    ballot_number: u64,
+    command: &Command,
+) -> Proof<PHASE> {
+    let proposal = Proposal {
+        state_digest: state.digest(),
+        ballot_number,
+        command: command.clone(),
+    };
+    let acks = forge_member_votes(state, &Proof::<PHASE>::to_ack(&proposal));
+    Proof { proposal, acks }
+}
+
+/// Certifies `successor` with the voting keys that count, of the generations 0 and 1.
+pub fn forge_certified_state(successor: &Successor) -> CertifiedState {
+    let votes: Vec<_> = (list_platforms(&[0; 6]).chain(list_platforms(&[1; 6])))
+        .map(|platform| successor.sign(platform.index, &platform.derive_voting_key()))
+        .filter(|vote| successor.is_valid_vote(vote))
+        .collect();
+    successor.assemble(&votes).unwrap()
+}
+
+pub fn build_vote_request(
+    state: &VerifiedState,
+    ballot_number: u64,
+    command: &Command,
+    lock: Option<Lock>,
+) -> Request {
+    Request::CastVote {
+        state_digest: state.digest(),
+        ballot: forge_ballot(state, ballot_number),
+        command: command.clone(),
+        lock,
+    }
+}
+
+pub const FIRST_RECOVERED_ROUND: RoundNumber = RoundNumber(ROUNDS_PER_RECOVERY + 1);

@@ -1,0 +1,188 @@
+//! `Release` and `Outcome`.
+
+use onesum_log::*;
+use onesum_protocol::{Digest, Hashable, RoundNumber};
+
+use crate::common::*;
+
+#[test]
+fn rounds_of_two_tasks_interleave_in_one_log() {
+    for replica_count in [4, 6] {
+        let (mut cluster, genesis) = Cluster::start(replica_count);
+        let released = cluster.decide(&genesis, build_release(&genesis, 1, 0));
+        let first = cluster.finish_round(&released, 0);
+        let second = cluster.finish_round(&first, 0);
+        assert_eq!(second.state().log_index, 5);
+        assert_eq!(get_task(&second, 1), get_task(&released, 1));
+
+        let descriptors = &get_task(&second, 0).descriptors;
+        assert!((descriptors.iter().map(|descriptor| descriptor.round.0)).eq(3..=10));
+        assert_eq!(descriptors[..6], get_task(&genesis, 0).descriptors[2..]);
+        assert_eq!(descriptors[7].seed_count, replica_count);
+        let [first, second] = [&first, &second].map(|state| {
+            &state.certified().outcomes[&get_task_id(0)]
+                .statement
+                .outcome
+        });
+        assert_eq!(first.descriptor, get_task(&genesis, 0).descriptors[0]);
+        assert_eq!(
+            (first.previous_digest, second.previous_digest),
+            (None, Some(first.digest()))
+        );
+    }
+}
+
+#[test]
+fn a_round_has_one_release_and_then_one_outcome() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let early_outcome = cluster.build_outcome(&genesis, 0, 0);
+    let result = cluster.propose(&genesis, early_outcome);
+    assert_eq!(result, Some(Err(CommandError::ReleaseUndecided.into())));
+
+    let released = cluster.decide(&genesis, build_release(&genesis, 0, 0));
+    let result = cluster.propose(&released, build_release(&released, 0, 1));
+    assert_eq!(result, Some(Err(CommandError::ReleaseDecided.into())));
+
+    let outcome = cluster.build_outcome(&released, 0, 0);
+    let finished = cluster.decide(&released, outcome.clone());
+    for command in [outcome, build_release(&genesis, 0, 1)] {
+        let error = CommandError::OtherRound {
+            next_round: RoundNumber(2),
+        };
+        assert_eq!(cluster.propose(&finished, command), Some(Err(error.into())));
+    }
+    let unknown = Command::Release {
+        task_id: TaskId(Digest::default()),
+        round: RoundNumber::FIRST,
+        release: build_payload(0),
+    };
+    assert_eq!(
+        cluster.propose(&finished, unknown),
+        Some(Err(CommandError::UnknownTask.into()))
+    );
+}
+
+#[test]
+fn the_host_validates_releases_and_verdicts() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let released = cluster.decide(&genesis, build_release(&genesis, 0, 1));
+    (cluster.iter_processes()).for_each(|process| process.host.has_entries = false);
+    let cases = [
+        (cluster.build_outcome(&released, 0, 0), "unjustified"),
+        (build_release(&released, 1, 0), "no entries"),
+    ];
+    for (command, reason) in cases {
+        let refusal = Refusal::InvalidPayload(reason.to_owned());
+        assert_eq!(cluster.propose(&released, command), Some(Err(refusal)));
+    }
+}
+
+#[test]
+fn only_the_release_of_an_adopted_state_is_authorized() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let (task_id, round) = (get_task_id(0), RoundNumber::FIRST);
+    let (process, command) = (cluster.get_process(1), build_release(&genesis, 0, 0));
+    process
+        .send(&Request::HoldLock(forge_proof(&genesis, 0, &command)))
+        .unwrap();
+    process
+        .send(&Request::SignState(forge_proof(&genesis, 0, &command)))
+        .unwrap();
+    let refusal = CommandError::ReleaseUndecided.into();
+    assert_eq!(
+        process.replica.authorize_release(task_id, round),
+        Err(refusal)
+    );
+
+    let released = cluster.decide(&genesis, command);
+    let expected = (&get_task(&genesis, 0).descriptors[0], &build_payload(0));
+    assert_eq!(
+        cluster
+            .get_process(1)
+            .replica
+            .authorize_release(task_id, round),
+        Ok(expected)
+    );
+    let outcome = cluster.build_outcome(&released, 0, 0);
+    cluster.decide(&released, outcome);
+    let refusal = CommandError::OtherRound {
+        next_round: round.next(),
+    }
+    .into();
+    assert_eq!(
+        cluster
+            .get_process(1)
+            .replica
+            .authorize_release(task_id, round),
+        Err(refusal)
+    );
+}
+
+#[test]
+fn other_commands_do_not_resample_a_selection_seed() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let released = cluster.decide(&genesis, build_release(&genesis, 0, 0));
+    let mut delayed = cluster.clone();
+    let delayed_state = delayed.finish_round(&released, 1);
+    let [direct, delayed] =
+        [(cluster, released), (delayed, delayed_state)].map(|(mut cluster, state)| {
+            let outcome = cluster.build_outcome(&state, 0, 0);
+            get_task(&cluster.decide(&state, outcome), 0).descriptors[7]
+        });
+    assert_eq!(direct, delayed);
+}
+
+#[test]
+fn seed_shares_are_given_and_accepted_only_for_the_released_round() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let state = cluster.decide(&genesis, build_release(&genesis, 0, 0));
+    let (task_id, round) = (get_task_id(0), RoundNumber::FIRST);
+    let reply = cluster.get_process(0).send(&Request::GetSeedShare {
+        task_id,
+        round: round.next(),
+    });
+    assert_eq!(
+        reply,
+        Err(CommandError::OtherRound { next_round: round }.into())
+    );
+    let seed_shares = forge_member_votes(
+        &state,
+        &SeedShare {
+            task_id: get_task_id(1),
+            round,
+        },
+    );
+    let outcome = Command::Outcome {
+        task_id,
+        round,
+        verdict: build_payload(0),
+        seed_shares,
+    };
+    let error = CommandError::InvalidSeedShares(VoteError::InvalidSignature { signer_index: 0 });
+    assert_eq!(cluster.propose(&state, outcome), Some(Err(error.into())));
+}
+
+#[test]
+fn no_round_exceeds_the_range_of_its_recovery_count() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let mut certified = genesis.certified().clone();
+    let task = certified.state.tasks.get_mut(&get_task_id(0)).unwrap();
+    task.next_round = RoundNumber(ROUNDS_PER_RECOVERY);
+    task.descriptors = vec![Descriptor {
+        round: task.next_round,
+        ..task.descriptors[0]
+    }];
+    certified.state.log_index = 2 * (ROUNDS_PER_RECOVERY - 1);
+    certified.votes = list_platforms(&[0; 3])
+        .map(|platform| {
+            Vote::sign(
+                &certified.state,
+                platform.index,
+                &platform.derive_voting_key(),
+            )
+        })
+        .collect();
+    let state = cluster.finish_round(&genesis.verify_later(&certified).unwrap(), 0);
+    let result = cluster.propose(&state, build_release(&state, 0, 0));
+    assert_eq!(result, Some(Err(CommandError::RoundsExhausted.into())));
+}

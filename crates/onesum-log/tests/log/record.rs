@@ -1,0 +1,139 @@
+//! The sealed record and the codecs.
+
+use onesum_log::*;
+use onesum_protocol::{DecodeError, Digest, Document};
+
+use crate::common::*;
+
+#[test]
+fn a_restart_keeps_the_key_the_vote_and_the_lock() {
+    let (mut cluster, state) = Cluster::start(4);
+    let (process, command) = (cluster.get_process(1), build_release(&state, 0, 0));
+    process
+        .send(&build_vote_request(&state, 1, &command, None))
+        .unwrap();
+    process
+        .send(&Request::HoldLock(forge_proof(&state, 1, &command)))
+        .unwrap();
+    let reply = process.send(&build_adoption(&state)).unwrap();
+    assert!(
+        matches!(&reply, Reply::Adopted { acceptor, .. } if acceptor.vote.is_some() && acceptor.lock.is_some())
+    );
+    process.restart(9);
+    assert_eq!(process.send(&build_adoption(&state)), Ok(reply));
+}
+
+#[test]
+fn a_vote_takes_effect_only_once_it_is_stored() {
+    let (mut cluster, state) = Cluster::start(4);
+    let [first, second] =
+        [0, 1].map(|set_id| build_vote_request(&state, 0, &build_release(&state, 0, set_id), None));
+    let process = cluster.get_process(1);
+    drop(process.replica.handle_request(&first, &process.host));
+    // The write reaches the disk, but is reported as failed.
+    let stored_disk = process.disk.clone();
+    let result = process
+        .replica
+        .handle_request(&first, &process.host)
+        .commit(|bytes| {
+            process.disk = bytes.to_vec();
+            Err("sync failed")
+        });
+    assert_eq!(result, Err("sync failed"));
+    process.send(&Request::GetState).unwrap();
+    assert_eq!(process.disk, stored_disk);
+    process.send(&second).unwrap();
+}
+
+#[test]
+fn a_new_key_is_stored_before_the_first_response() {
+    let Process { config, host, .. } = Cluster::start_empty(4).get_process(0).clone();
+    let mut replica = Replica::start_empty(config, &derive_ballot_seed(9));
+    let mut commit = |result| {
+        replica
+            .handle_request(&Request::GetState, &host)
+            .commit(|_| result)
+    };
+    assert_eq!(commit(Err("disk full")), Err("disk full"));
+    assert_eq!(commit(Ok(())), Ok(Response(Ok(Reply::State(None)))));
+    assert_eq!(
+        commit(Err("no store is due")),
+        Ok(Response(Ok(Reply::State(None))))
+    );
+}
+
+#[test]
+fn a_foreign_newer_or_truncated_record_is_refused() {
+    let (mut cluster, _) = Cluster::start(4);
+    let other_disk = cluster.get_process(1).disk.clone();
+    let Process {
+        config, mut disk, ..
+    } = cluster.get_process(0).clone();
+    let restore = |bytes: &[u8]| Replica::restore(config.clone(), bytes, &[9; 32]).err();
+    assert_eq!(restore(&other_disk), Some(RecordError::OtherReplica));
+    for length in 0..disk.len() {
+        assert!(matches!(
+            restore(&disk[..length]),
+            Some(RecordError::Malformed(_))
+        ));
+    }
+    disk[4] = 2;
+    let error = DecodeError::UnsupportedVersion {
+        name: "log record",
+        version: 2,
+    };
+    assert_eq!(restore(&disk), Some(error.into()));
+}
+
+#[test]
+fn an_oversized_payload_does_not_decode() {
+    let decode = |length| borsh::from_slice::<Payload>(&borsh::to_vec(&vec![0u8; length]).unwrap());
+    assert_eq!(
+        decode(MAX_PAYLOAD_SIZE).unwrap().as_bytes().len(),
+        MAX_PAYLOAD_SIZE
+    );
+    assert_eq!(
+        decode(MAX_PAYLOAD_SIZE + 1).unwrap_err().to_string(),
+        "a payload exceeds 1024 bytes"
+    );
+}
+
+/// Signatures are deterministic, so this pins every digest context and every signed encoding.
+#[test]
+fn a_known_history_has_a_known_encoding() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    cluster.start_process(Platform::new(1, 0), 9);
+    let state = cluster.join_replica(&genesis, 1);
+    let state = cluster.finish_round(&state, 0);
+    cluster.start_process(Platform::new(2, 0), 10);
+    let join = Command::Join(cluster.get_process(2).offer_key(&state).unwrap().into());
+    let request = build_vote_request(&state, 1, &join, Some(forge_proof(&state, 0, &join)));
+    cluster.get_process(0).send(&request).unwrap();
+    assert_eq!(
+        Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
+        "0d08dcefb28d9cc985565d4c34f608f8d4defcd6a138fcabf7d756d0146c387e"
+    );
+}
+
+#[test]
+fn no_changed_byte_reaches_an_adopted_state() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let behind = cluster.processes[3].take().unwrap();
+    let state = cluster.finish_round(&genesis, 0);
+    let bytes = build_adoption(&state).to_bytes();
+    let mut adoption_count = 0;
+    // The stride is odd and shorter than a key, so it reaches every digest, key and signature.
+    for offset in (0..bytes.len()).step_by(7) {
+        let (mut altered, mut process) = (bytes.clone(), behind.clone());
+        altered[offset] ^= 1;
+        let is_adopted =
+            Request::from_bytes(&altered).is_ok_and(|request| process.send(&request).is_ok());
+        // Only the signatures of the held genesis link are ignored.
+        assert_eq!(
+            process.replica.state(),
+            Some(if is_adopted { &state } else { &genesis })
+        );
+        adoption_count += usize::from(is_adopted);
+    }
+    assert!(adoption_count <= (6 * 65usize).div_ceil(7) + 1);
+}
