@@ -45,9 +45,35 @@ records, with no knowledge but the genesis. That is stricter than the abstract m
 repaired only once it has adopted a state with its key.
 
 The model certifies a state as soon as its confirmation exists, and signs a recovery in one step. Only one task has commands. Signatures dominate the cost: a step of the
-progress check takes 3 to 15 ms, so the largest bounds are below those of the abstract model.
+progress check takes 3 to 30 ms, so the largest bounds are below those of the abstract model.
+
+| Test, after `design_` | States | Progress steps | Runs |
+|---|--:|--:|---|
+| `owners_cannot_replace_a_replica` | 163 | 168 | by default |
+| `two_recoveries_with_one_count` | 200 | 182 | by default |
+| `lost_disk_in_two_ballots` | 574 | 347 | by default |
+| `two_lost_disks_need_no_recovery` | 592 | 547 | by default |
+| `file_copy_and_restart` | 971 | 415 | by default |
+| `growth_to_six` | 1,040 | 1,054 | by default |
+| `single_acks_in_two_ballots` | 44,823 | 1,962 | by default |
+| `replacement_with_a_lost_disk` | 1,240 | 1,190 | `--ignored`, 4 s |
+| `growth_with_a_lost_disk` | 3,974 | 3,405 | `--ignored`, 14 s |
+| `joining_replica_loses_its_disk` | 5,863 | 2,992 | `--ignored`, 9 s |
+| `six_replicas_with_a_hostile_one_need_no_recovery` | 7,734 | 6,395 | `--ignored`, 32 s |
+| `recovery_beside_a_running_original` | 11,373 | 3,191 | `--ignored`, 93 s |
+| `competing_recoveries_after_two_disk_losses` | 12,024 | 2,519 | `--ignored`, 42 s |
+| `successive_disk_losses_need_no_recovery` | 18,228 | 5,129 | `--ignored`, 13 s |
+| `every_honest_disk_is_lost` | 22,963 | 3,928 | `--ignored`, 16 s |
+| `removed_replicas_keep_running` | 26,510 | 4,765 | `--ignored`, 27 s |
+| `six_replicas_lose_a_zone` | 30,511 | 15,508 | `--ignored`, 91 s |
+| `two_ballots_across_an_epoch_change` | 54,477 | 3,677 | `--ignored`, 25 s |
+| `single_acks_with_competing_joins` | 3,198,909 | 4,777 | `--ignored`, 126 s |
+| `single_acks_across_an_epoch_change` | 4,098,590 | 7,448 | `--ignored`, 190 s |
+
+None has a violation. The times are CPU time of one run at `opt-level = 3`, on a shared machine. All default tests of the crate take 26 CPU-seconds.
 
 All seven negative controls find their violation: a derived ballot key, volatile votes, volatile ballot keys, a removed member that counts, a lock that decides, a replayed offer,
 and a roster without permits. A first attempt at the replay control lost two different disks and found nothing. The replayed offer must come from a process that never saw itself join.
 
-Twelve mutations of the source each failed at least one test.
+Twelve mutations of the source each failed at least one test. The model was run on four of them, and failed each time: a link without the ballot keys,
+a `HoldLock` that ignores later ballots, a `CastVote` that ignores the lock, and a proposer that ignores the lock.
