@@ -8,6 +8,7 @@ mod dead_urls;
 mod device_file;
 mod epochs;
 mod evaluation;
+mod known_issues;
 mod mock;
 mod model;
 mod npy;
