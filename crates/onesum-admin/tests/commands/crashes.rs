@@ -1,12 +1,16 @@
 //! Each command crashes before each of its writes and after the last, and is then repeated.
 
 use std::future::pending;
+use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_admin::{
-    Admin, AdminError, ConfigurationChange, LostResults, RestoreOptions, ResultRetention,
+    Admin, AdminError, ConfigurationChange, LostResults, RepairMode, RestoreOptions,
+    ResultRetention,
 };
 use onesum_enclave::message::{Call, Request};
 use onesum_protocol::{DeviceId, Document, RoundNumber};
@@ -162,6 +166,68 @@ async fn revoke_is_repeatable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repair_is_repeatable() {
+    let prepare = async || {
+        let deployment = Deployment::start().await;
+        put_results(&deployment, 1..=3).await;
+        for disk in [1, 2].map(|index| deployment.get_disk(index)) {
+            for name in disk.list("results").await.unwrap() {
+                disk.delete(&name).await.unwrap();
+            }
+        }
+        deployment
+    };
+    let check = async |deployment: &Deployment, _| {
+        for index in 0..3 {
+            let names = deployment.get_disk(index).list("results").await.unwrap();
+            assert_eq!(names.len(), 3, "store {index}");
+        }
+    };
+    for mode in [RepairMode::List, RepairMode::Scrub] {
+        let repair = async |admin: &Admin| {
+            let report = admin.verify_ledger().await?.repair_stores(mode).await?;
+            assert!(report.is_complete(), "{report:?}");
+            Ok(())
+        };
+        check_every_crash(&prepare, repair, &check).await;
+    }
+}
+
+/// The backup's directory takes no injected fault. But a read of the ledger or of a store precedes the
+/// write of each blob and of the manifest, so the command crashes at each read.
+#[tokio::test(start_paused = true)]
+async fn backup_is_repeatable_and_keeps_the_previous_backup_meanwhile() {
+    let directory = tempfile::tempdir().unwrap();
+    let backup = directory.path().join("backup");
+    let write_backup = async |admin: &Admin| {
+        let ledger = admin.verify_ledger().await?;
+        ledger.write_backup(&backup, ResultRetention::All).await
+    };
+    let prepare = async || {
+        onesum_fs::ignore_not_found(std::fs::remove_dir_all(&backup)).unwrap();
+        let deployment = Deployment::start().await;
+        let admin = deployment.connect();
+        put_results(&deployment, 1..=1).await;
+        write_backup(&admin).await.unwrap();
+        put_results(&deployment, 2..=3).await;
+        let ledger = admin.verify_ledger().await.unwrap();
+        ledger.revoke_devices(&[DEVICE_ID]).await.unwrap();
+        deployment
+    };
+    let restore_and_write = async |admin: &Admin| {
+        let (results, _) = read_backup(&backup).await;
+        assert_eq!(results[0], "sum 1");
+        write_backup(admin).await
+    };
+    let check = async |_: &Deployment, _| {
+        let (results, revoked_ids) = read_backup(&backup).await;
+        assert_eq!(results, ["sum 1", "sum 2", "sum 3"]);
+        assert_eq!(revoked_ids, [DEVICE_ID]);
+    };
+    check_crashes_at(|_| true, prepare, restore_and_write, check).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_and_activate_are_repeatable_after_the_loss_of_the_ledger() {
     check_restore_crashes(false).await;
 }
@@ -210,6 +276,34 @@ fn build_retention_change() -> ConfigurationChange {
         retained_rounds: Some(500),
         ..ConfigurationChange::default()
     }
+}
+
+async fn put_results(deployment: &Deployment, rounds: RangeInclusive<u64>) {
+    let blobs = deployment.open_blobs().await;
+    for round in rounds {
+        let (directory, content) = (format!("results/{round}"), format!("sum {round}"));
+        blobs.put(&directory, content.into()).await.unwrap();
+    }
+    // The slowest store gets its copy after `put` has returned.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
+/// Restores `backup` into new storage, and returns its results by round and its revoked devices.
+async fn read_backup(backup: &Path) -> (Vec<Bytes>, Vec<DeviceId>) {
+    let deployment = Deployment::new();
+    let admin = deployment.connect();
+    (admin.format(&build_plan(), ClusterId([2; 16])).await).unwrap();
+    let options = RestoreOptions {
+        backup: Some(backup.into()),
+        ..RestoreOptions::default()
+    };
+    admin.restore(options).await.unwrap();
+    let (blobs, mut results) = (deployment.open_blobs().await, Vec::new());
+    for name in blobs.list("results").await.unwrap() {
+        results.push(blobs.get(&name).await.unwrap());
+    }
+    results.sort();
+    (results, admin.list_revoked_devices().await.unwrap())
 }
 
 async fn check_restore_crashes(are_stores_lost: bool) {
@@ -272,17 +366,31 @@ async fn check_restore_crashes(are_stores_lost: bool) {
     check_every_crash(prepare, restore, check).await;
 }
 
-/// Runs `command` once for each crash, on a new deployment. `check` gets the map after the repetition.
+/// Calls [`check_crashes_at`] for every write.
 async fn check_every_crash<T>(
     prepare: impl AsyncFn() -> Deployment,
     command: impl AsyncFn(&Admin) -> Result<T, AdminError>,
     check: impl AsyncFn(&Deployment, ClusterMap),
 ) {
-    for write_index in 0.. {
+    use CallKind::{Commit, DeleteBlob, PutBlob, WriteLabel};
+    let is_write = |kind: &_| matches!(kind, Commit | DeleteBlob | PutBlob | WriteLabel);
+    check_crashes_at(is_write, prepare, command, check).await;
+}
+
+/// Runs `command` once for each crash, on a new deployment. `is_crash_point` selects the calls to the
+/// ledger and the volumes. `check` gets the map after the repetition.
+async fn check_crashes_at<T>(
+    is_crash_point: fn(&CallKind) -> bool,
+    prepare: impl AsyncFn() -> Deployment,
+    command: impl AsyncFn(&Admin) -> Result<T, AdminError>,
+    check: impl AsyncFn(&Deployment, ClusterMap),
+) {
+    for call_index in 0.. {
         let deployment = prepare().await;
         let crash = Arc::new(Crash {
-            write_index,
-            write_count: AtomicUsize::default(),
+            is_crash_point,
+            call_index,
+            call_count: AtomicUsize::default(),
             notification: Notify::new(),
         });
         let admin = crash.connect(&deployment);
@@ -292,24 +400,22 @@ async fn check_every_crash<T>(
             result = command(&admin) => result.map(|_| false).unwrap(),
         };
         // The writes in flight end before the operator repeats the command.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let repetition = command(&deployment.connect()).await;
-        repetition.unwrap_or_else(|error| panic!("write {write_index}: {error}"));
+        repetition.unwrap_or_else(|error| panic!("call {call_index}: {error}"));
         check(&deployment, deployment.read_agreed_map().await).await;
         if !has_crashed {
-            assert!(
-                write_index >= 6,
-                "the command made only {write_index} writes"
-            );
+            assert!(call_index >= 6, "the command made only {call_index} calls");
             break;
         }
     }
 }
 
-/// Ends a process at one write to the ledger, a volume or a replica. No later write takes effect.
+/// Ends a process at one call to the ledger, a volume or a replica. No later call takes effect.
 struct Crash {
-    write_index: usize,
-    write_count: AtomicUsize,
+    is_crash_point: fn(&CallKind) -> bool,
+    call_index: usize,
+    call_count: AtomicUsize,
     notification: Notify,
 }
 
@@ -317,21 +423,20 @@ impl Crash {
     fn connect(self: &Arc<Self>, deployment: &Deployment) -> Admin {
         let (faults, crash) = (FaultInjector::new(), self.clone());
         faults.inject_always(Fault::BlockBefore, move |call| {
-            use CallKind::{Commit, DeleteBlob, PutBlob, WriteLabel};
-            matches!(call.kind, Commit | DeleteBlob | PutBlob | WriteLabel) && !crash.begin_write()
+            (crash.is_crash_point)(&call.kind) && !crash.begin_call()
         });
         let links = (deployment.enclave.to_links())
             .map(|link| Arc::new(CrashingLink(link, self.clone())) as _);
         deployment.connect_through(&faults, links)
     }
 
-    /// Returns whether the write takes effect.
-    fn begin_write(&self) -> bool {
-        let index = self.write_count.fetch_add(1, Ordering::Relaxed);
-        if index == self.write_index {
+    /// Returns whether the call takes effect.
+    fn begin_call(&self) -> bool {
+        let index = self.call_count.fetch_add(1, Ordering::Relaxed);
+        if index == self.call_index {
             self.notification.notify_one();
         }
-        index < self.write_index
+        index < self.call_index
     }
 }
 
@@ -341,7 +446,7 @@ struct CrashingLink(Arc<dyn ReplicaLink>, Arc<Crash>);
 impl ReplicaLink for CrashingLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
         let call = Call::from_bytes(&request).unwrap();
-        if matches!(call.request, Request::SwapLedgerMark { .. }) && !self.1.begin_write() {
+        if matches!(call.request, Request::SwapLedgerMark { .. }) && !self.1.begin_call() {
             return pending().await;
         }
         self.0.send_request(request).await
