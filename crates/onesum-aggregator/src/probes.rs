@@ -240,9 +240,9 @@ impl ReplicaReport {
                     | ReplicaError::AwaitsGeneration
                     | ReplicaError::NotAdmitted
                     | ReplicaError::Replaced
-                    | ReplicaError::Refused(Refusal::OtherRatchet | Refusal::OtherReplica(_)) => {
-                        error.to_string()
-                    }
+                    | ReplicaError::Refused(
+                        Refusal::OtherRatchet | Refusal::OtherReplica(_) | Refusal::NotPermitted,
+                    ) => error.to_string(),
                     _ => REDACTED_ERROR.into(),
                 }),
                 ..ReplicaStatus::default()

@@ -34,15 +34,22 @@ pub fn permit_epoch(config_path: &Path, epochs_path: &Path) -> Result<Task, Clus
 }
 
 impl Deployment {
-    /// Permits the epoch of `task` in each participant's directory that exists, and returns the files' paths.
-    pub(crate) fn write_permits(&self, task: &Task) -> Result<Vec<PathBuf>, ClusterError> {
+    /// Permits the epoch of `task` in each replica's directory that exists. The epoch's absent replica
+    /// needs its permit only to join later, and its disk may have failed, so that write may fail.
+    pub(crate) fn write_permits(&self, task: &Task) -> Result<(), ClusterError> {
         let absent_replica = task.epoch().and_then(|epoch| epoch.absent_replica);
-        (self.spec.topology.select_nodes(Role::Enclave))
-            .filter(|node| Some(node.index) != absent_replica.map(usize::from))
-            .map(|node| node.resolve_directory(&self.directory))
-            .filter(|directory| directory.exists())
-            .map(|directory| write_permit(&directory, &self.spec, task))
-            .collect()
+        for node in self.spec.topology.select_nodes(Role::Enclave) {
+            let directory = node.resolve_directory(&self.directory);
+            if directory.exists()
+                && let Err(error) = write_permit(&directory, &self.spec, task)
+            {
+                if Some(node.index) != absent_replica.map(usize::from) {
+                    return Err(error);
+                }
+                tracing::warn!("the absent replica has no permit: {error}");
+            }
+        }
+        Ok(())
     }
 }
 

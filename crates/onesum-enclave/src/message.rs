@@ -134,7 +134,8 @@ pub enum Request {
     EnterEpoch {
         /// The owners' epochs.
         chain: EpochChain,
-        /// The statuses of [`MIN_PEER_COUNT`] other replicas in that epoch, unless the host permits it.
+        /// The statuses of [`MIN_PEER_COUNT`] other replicas in that epoch. They replace the host's
+        /// permit only at a replica that holds no ratchet, share or candidate.
         peer_statuses: Vec<Signed<Status>>,
     },
     /// Asks for a [`Reply::Contribution`] to the generation of the ratchet.
@@ -549,7 +550,7 @@ pub enum Refusal {
     #[error("the replica has registered a start that the caller does not know")]
     LaterIncarnation(Box<Registry>),
     #[error(
-        "the replica has no valid permit for the epoch; if the owners are recovering the task, run `onesum permit FILE` on its host"
+        "the replica has no valid permit for the epoch; if the owners are recovering the task, or have recovered it without this replica, run `onesum permit FILE` on its host"
     )]
     NotPermitted,
     #[error(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Certificate, Digest, Outcome, RoundNumber, Signed};
 
-use crate::generation::Generation;
+use crate::generation::{Generation, Stage};
 use crate::message::{Acceptor, LedgerMark, Registry, Subject, Watermark};
 use crate::ratchet::Ratchet;
 
@@ -50,6 +50,15 @@ impl DurableState {
             ledger_mark,
             ..Generation::default()
         }))
+    }
+
+    /// Whether it holds its epoch's ratchet, or a share or candidate of that.
+    pub(crate) fn has_secret(&self) -> bool {
+        match self {
+            Self::Generating(generation) => generation.stage != Stage::NotStarted,
+            Self::Lost => false,
+            Self::Active(_) => true,
+        }
     }
 
     pub(crate) fn as_active(&self) -> Option<&ActiveState> {

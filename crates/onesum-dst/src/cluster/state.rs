@@ -178,10 +178,8 @@ impl Cluster {
             absent_replica,
         );
         let trust = signing.await.expect("the owner keys are the trust file's");
-        for (index, replica) in (0..).zip(&self.replicas) {
-            if Some(index) != absent_replica {
-                replica.get_original().permit_epoch(&trust.task);
-            }
+        for replica in &self.replicas {
+            replica.get_original().permit_epoch(&trust.task);
         }
         let map = admin.begin_recovery(None, &trust.task.to_chain()).await;
         for &id in map.expect("the memory ledger does not fail").stores.keys() {

@@ -1,8 +1,9 @@
 //! Moves a replica to a later epoch.
 //!
 //! The owners' signatures do not suffice, since an epoch erases the ratchet and voids the unfinished
-//! rounds. The host must permit it, or two peers must hold its ratchet, which every participant's host
-//! has then permitted. No epoch may number a round that the replica may have described.
+//! rounds. So the replica's own host must permit it. Only a replica with no secret to erase may instead
+//! follow two peers that hold the epoch's ratchet: such peers can belong to a copy of the deployment.
+//! No epoch may number a round that the replica may have described.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,9 +26,9 @@ impl Replica {
             return Ok(Reply::Done);
         }
         self.check_first_rounds(chain)?;
-        if self.permitted_epoch != Some(trust.task.digest())
-            && self.count_ratchet_holders(&trust.task, peer_statuses) < MIN_PEER_COUNT
-        {
+        let may_follow_peers = !self.state.has_secret()
+            && self.count_ratchet_holders(&trust.task, peer_statuses) >= MIN_PEER_COUNT;
+        if self.permitted_epoch != Some(trust.task.digest()) && !may_follow_peers {
             return Err(Refusal::NotPermitted);
         }
         self.boot = Arc::new(self.boot.replace_trust(trust));

@@ -11,9 +11,11 @@ use stateright::{Checker, Model, Property};
 use crate::common::*;
 
 const ONE_DESCRIPTOR: &str = "no round has a descriptor in two epochs";
-const CONSENT: &str = "a replica enters only an epoch that it, or every participant, permitted";
+const CONSENT: &str = "a replica enters only an epoch that its host permitted, unless it was wiped";
+const WIPED_CONSENT: &str = "a wiped replica needs its own permit, or that of every participant";
 const GENERATED: &str = "the epoch gets a ratchet";
-const JOINED: &str = "the absent replica enters without a permit";
+const JOINED: &str = "the absent replica enters after the generation";
+const WIPED_JOINED: &str = "a wiped replica enters without a permit";
 
 const ABSENT_INDEX: u8 = 3;
 
@@ -47,6 +49,9 @@ struct History {
     /// Whether the replica has described [`CONTESTED_ROUND`] in epoch 0.
     has_described: [bool; 4],
     has_ratchet: bool,
+    has_joined_late: bool,
+    /// Whether the replica [`ABSENT_INDEX`] has lost its disk.
+    is_wiped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +61,8 @@ enum Action {
     /// With the statuses of the two replicas after it, whichever epoch they are in.
     Enter(usize),
     Generate,
+    /// Empties the disk of the replica [`ABSENT_INDEX`].
+    Wipe,
 }
 
 impl Model for EpochModel {
@@ -71,7 +78,7 @@ impl Model for EpochModel {
         for action in [Action::Permit, Action::AdoptAndDescribe, Action::Enter] {
             actions.extend((0..4).map(action));
         }
-        actions.push(Action::Generate);
+        actions.extend([Action::Generate, Action::Wipe]);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -84,7 +91,10 @@ impl Model for EpochModel {
                 replicas[index].set_permit(Some(self.task.digest()));
                 history.is_permitted[index] = true;
             }
-            Action::AdoptAndDescribe(index) if !self.has_entered(&replicas[index]) => {
+            Action::AdoptAndDescribe(index)
+                if !self.has_entered(&replicas[index])
+                    && inspect_replica(&replicas[index]).status.is_some() =>
+            {
                 let outcome = FIXTURE.certify(build_abort(None, AbortReason::StorageLost, 0));
                 replicas[index].handle_request(&Request::AdoptOutcome(outcome));
                 describe_round(&FIXTURE, &mut replicas[index], CONTESTED_ROUND);
@@ -99,6 +109,12 @@ impl Model for EpochModel {
                         .collect(),
                 };
                 (replicas[index].handle_request(&request) == Reply::Done).then_some(())?;
+                history.has_joined_late |= history.has_ratchet && !history.is_wiped;
+            }
+            Action::Wipe if !history.is_wiped => {
+                let index = usize::from(ABSENT_INDEX);
+                replicas[index] = start_replica(ABSENT_INDEX, 1, None);
+                (history.is_wiped, history.is_permitted[index]) = (true, false);
             }
             Action::Generate if self.can_generate(&replicas) => {
                 generate_ratchet(&self.task, |index, request| {
@@ -118,16 +134,19 @@ impl Model for EpochModel {
                 !(history.has_ratchet && vote_count >= QUORUM_SIZE)
             }),
             Property::always(CONSENT, |model: &Self, state: &State| {
-                let is_permitted = state.history.is_permitted;
-                let has_consent = is_permitted[..ABSENT_INDEX.into()] == [true; 3];
-                (state.replicas.iter().zip(is_permitted)).all(|(replica, is_permitted)| {
-                    is_permitted || has_consent || !model.has_entered(replica)
+                (0..4).all(|index| {
+                    !model.has_entered_without_permit(state, index)
+                        || (index == ABSENT_INDEX && state.history.is_wiped)
                 })
             }),
+            Property::always(WIPED_CONSENT, |model: &Self, state: &State| {
+                !model.has_entered_without_permit(state, ABSENT_INDEX)
+                    || state.history.is_permitted[..ABSENT_INDEX.into()] == [true; 3]
+            }),
             Property::sometimes(GENERATED, |_, state: &State| state.history.has_ratchet),
-            Property::sometimes(JOINED, |model: &Self, state: &State| {
-                let index = usize::from(ABSENT_INDEX);
-                model.has_entered(&state.replicas[index]) && !state.history.is_permitted[index]
+            Property::sometimes(JOINED, |_, state: &State| state.history.has_joined_late),
+            Property::sometimes(WIPED_JOINED, |model: &Self, state: &State| {
+                model.has_entered_without_permit(state, ABSENT_INDEX)
             }),
         ]
     }
@@ -136,6 +155,11 @@ impl Model for EpochModel {
 impl EpochModel {
     fn has_entered(&self, replica: &Replica) -> bool {
         replica.task().digest() == self.task.digest()
+    }
+
+    fn has_entered_without_permit(&self, state: &State, replica_index: u8) -> bool {
+        let index = usize::from(replica_index);
+        self.has_entered(&state.replicas[index]) && !state.history.is_permitted[index]
     }
 
     fn can_generate(&self, replicas: &[Replica; 4]) -> bool {

@@ -79,7 +79,7 @@ async fn old_epoch_decides_only_with_three_replicas_that_have_not_left_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up() {
+async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_with_a_permit() {
     for absent_index in 0..4 {
         let (mut enclave, _, _) = start_round().await;
         let absent = enclave.replicas[absent_index].clone();
@@ -90,7 +90,12 @@ async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up
         let round = fetch_round(&enclave, &quorum, FIRST_ROUND).await;
         assert_eq!(fetch_status(&absent).unwrap().next_round(), ROUND);
 
-        // It has no permit. In the old epoch it would refuse the query, and erase the watermark later.
+        let quorum = enclave.connect();
+        let state = &quorum.probe_replicas().await[absent_index];
+        assert_eq!(*state, Err(Refusal::NotPermitted.into()));
+        absent.permit_epoch(&enclave.fixture.trust.task);
+
+        // In the old epoch it would refuse the query, and erase the watermark later.
         let quorum = enclave.connect();
         let query = build_query(
             &enclave.fixture,
@@ -157,9 +162,35 @@ async fn old_or_empty_disk_is_brought_to_the_last_of_the_longest_chain() {
     assert!(call.len() <= MAX_REQUEST_BYTES * 2 / 3);
     enclave.connect().generate_ratchet().await.unwrap();
     assert_all_vote(&enclave).await;
+    // A host that detects the old disk offers it as a copy.
     enclave.replicas[0].roll_back(&old_disk);
+    enclave.replicas[0].restart_from_copy();
     enclave.replicas[1].wipe();
     assert_all_vote(&enclave).await;
+
+    // Otherwise it equals the disk of a replica whose epoch still runs.
+    enclave.replicas[0].roll_back(&old_disk);
+    let state = &enclave.connect().probe_replicas().await[0];
+    assert_eq!(*state, Err(Refusal::NotPermitted.into()));
+    enclave.replicas[0].wipe();
+    assert_all_vote(&enclave).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovered_copy_leaves_the_replicas_of_the_original_in_their_epoch() {
+    let (original, quorum, round) = start_round().await;
+    let copy = start_recovered_copy().await;
+    // A reboot leaves a state unconfirmed, but live.
+    original.replicas[2].reboot();
+    let mut links = copy.to_links();
+    links[2..].clone_from_slice(&original.to_links()[2..]);
+    let mixed_quorum = Quorum::with_links(copy.fixture.trust.clone(), links);
+    for state in &mixed_quorum.probe_replicas().await[2..] {
+        assert_eq!(*state, Err(Refusal::NotPermitted.into()));
+    }
+    assert_all_vote(&original).await;
+    let abort = build_abort(&round, TooFewMembers, 0);
+    assert_eq!(decide_outcome(&quorum, &abort).await, abort);
 }
 
 #[tokio::test(start_paused = true)]
@@ -180,7 +211,7 @@ async fn owners_alone_cannot_end_an_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_two_distinct_peers_in_the_epoch_replace_the_permit() {
+async fn only_two_distinct_peers_in_the_epoch_replace_the_permit_of_an_empty_replica() {
     let (mut enclave, _, _) = start_round().await;
     let fetch_signed_status = |replica: &TestReplica| {
         let Reply::Status(reply) = replica.handle_request(&Request::GetStatus {
@@ -206,8 +237,11 @@ async fn only_two_distinct_peers_in_the_epoch_replace_the_permit() {
             peer_statuses: vec![first.clone(), other],
         })
     };
+    let refusal = Reply::Refused(Refusal::NotPermitted);
+    assert_eq!(enter_with(second.clone()), refusal);
+    enclave.replicas[3].wipe();
     for other in [first.clone(), old_status, forged] {
-        assert_eq!(enter_with(other), Reply::Refused(Refusal::NotPermitted));
+        assert_eq!(enter_with(other), refusal);
     }
     assert_eq!(enter_with(second), Reply::Done);
 }

@@ -103,6 +103,7 @@ async fn ratchet_of_the_absent_replica_stops_a_second_generation() {
     let mut enclave = TestReplicas::new(1);
     enclave.fixture = recover_without(&enclave.fixture, ROUND.advance_by(10), 3);
     enclave.permit_epoch();
+    enclave.replicas[3].permit_epoch(&enclave.fixture.trust.task);
     let quorum = enclave.connect();
     quorum.generate_ratchet().await.unwrap();
     assert_all_vote(&enclave).await;

@@ -207,3 +207,12 @@ pub async fn assert_all_vote(enclave: &TestReplicas) {
         });
     assert_eq!(descriptors, [descriptors[0]; 4]);
 }
+
+/// Starts other replicas with the keys of [`start_round`], in an epoch of their own.
+pub async fn start_recovered_copy() -> TestReplicas {
+    let mut copy = TestReplicas::new(1);
+    copy.fixture = copy.fixture.recover(None, ROUND.advance_by(1_000_000));
+    copy.permit_epoch();
+    copy.connect().generate_ratchet().await.unwrap();
+    copy
+}

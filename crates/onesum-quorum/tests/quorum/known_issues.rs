@@ -7,8 +7,8 @@ use onesum_protocol::testing::prepare_oversized_submission;
 use onesum_protocol::{
     MaskedSum, Round, RoundChallenge, RoundSecretKey, Submission, encode_sum, sum_commitments,
 };
-use onesum_quorum::Quorum;
 use onesum_quorum::testing::{TestReplicas, share_members};
+use onesum_quorum::{Quorum, ReplicaError};
 
 use crate::harness::*;
 
@@ -78,22 +78,19 @@ async fn the_secrets_of_one_replica_give_no_round_key() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
-async fn a_recovered_copy_leaves_a_replica_of_the_original_in_its_epoch() {
+#[should_panic(expected = "known issue: the original has lost its empty replica")]
+async fn a_recovered_copy_leaves_an_empty_replica_of_the_original_in_its_epoch() {
     let (original, quorum, _) = start_round().await;
-    let mut copy = TestReplicas::new(1);
-    copy.fixture = copy.fixture.recover(None, ROUND.advance_by(1_000_000));
-    copy.permit_epoch();
-    copy.connect().generate_ratchet().await.unwrap();
-
+    let copy = start_recovered_copy().await;
+    original.replicas[3].wipe();
     let mut links = copy.to_links();
     links[3] = original.replicas[3].clone();
     Quorum::with_links(copy.fixture.trust.clone(), links)
         .probe_replicas()
         .await;
-    let state = &quorum.probe_replicas().await[3];
-    assert!(
-        state.is_ok(),
-        "known issue: the original has lost a replica: {state:?}"
+    assert_ne!(
+        quorum.probe_replicas().await[3],
+        Err(ReplicaError::LaterEpoch(copy.fixture.trust.task.to_chain())),
+        "known issue: the original has lost its empty replica"
     );
 }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
+use onesum_cluster::layout::EPOCHS_FILE;
 use onesum_cluster::{Deployment, RecoveryOptions, permit_epoch};
 use onesum_protocol::{REPLICA_COUNT, Task};
 
@@ -28,7 +29,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct PermitArguments {
-    /// The file that a waiting `onesum recover` has named
+    /// The authority's epochs.bin, for a waiting `onesum recover` or for a replica that was absent from it
     #[arg(value_name = "FILE")]
     epochs_file: PathBuf,
     /// The replica's config file
@@ -60,6 +61,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let report = runtime::block_on(recovery)?;
     print_line(describe_epoch(&report.task)?)?;
     print_line("Running nodes follow by themselves, and devices keep their trust file.")?;
+    if let Some(index) = arguments.without_replica {
+        print_line(format_args!(
+            "If replica {index} returns with its state and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {EPOCHS_FILE}."
+        ))?;
+    }
     if !report.excluded_stores.is_empty() {
         print_line(
             "These stores are not yet in the recovered cluster. Unless another deployment uses them, run this with an aggregator's config, adding --format for an empty store:",

@@ -142,6 +142,30 @@ async fn stopped_deployment_recovers_without_a_replica_that_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn absent_replica_with_its_state_joins_only_with_a_permit() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&[ENCLAVES[3]]);
+    let directory = format!("task/{}", ENCLAVES[3]);
+    (service.workspace).expect_success("recover task --force --without-replica 3");
+    // `recover` has written its permit, which it cannot do on a separate host.
+    let permit_path = (service.workspace).resolve(format!("{directory}/platform.permit"));
+    fs::remove_file(permit_path).unwrap();
+    wait_for_statuses(&mut service, "replica 3 lacks a permit", |status| {
+        let error = status.replicas.get(3).and_then(|one| one.error.as_ref());
+        status.epoch == 1 && error.is_some_and(|error| error.contains("`onesum permit FILE`"))
+    })
+    .await;
+    (service.workspace).expect_success(&format!(
+        "permit task/authority/epochs.bin --config {directory}/config.toml"
+    ));
+    wait_for_statuses(&mut service, "replica 3 is in the epoch", |status| {
+        let next_round = status.replicas.get(3).and_then(|one| one.next_round);
+        next_round == Some(RoundNumber(FIRST_RECOVERED_ROUND))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recovery_needs_two_owner_keys_and_a_halt_or_force() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     let workspace = &service.workspace;
