@@ -23,18 +23,27 @@ use crate::ledger::{load_epochs, read_map, read_ratchet_id};
 use crate::metered::CallMetrics;
 
 /// The part of an aggregator's configuration that reaches the ledger, the stores and the replicas.
-/// That configuration documents the fields. Parsing ignores its other keys.
+/// Parsing ignores its other keys.
 #[derive(Clone, Debug, Deserialize)]
 pub struct ClusterAccess {
+    /// The path of the trust file.
     pub trust: PathBuf,
+    /// The path of the key that signs receipts, watermarks and ledger marks.
     pub receipt_key: PathBuf,
+    /// The launchers, by replica index.
     pub enclave_urls: [Url; REPLICA_COUNT],
+    /// The node's client certificate, and the authority of the other nodes.
     pub internal_tls: ClientTls,
+    /// The SQLite file or the etcd cluster.
     pub ledger: LedgerConfig,
+    /// The zone whose stores a read prefers.
     pub zone: Option<Zone>,
+    /// The base of relative directory addresses.
     pub storage_root: Option<PathBuf>,
+    /// The credentials of the buckets that the cluster map names.
     #[serde(default)]
     pub buckets: Vec<BucketConfig>,
+    /// The URL that this node dials instead of a store's or an etcd member's.
     #[serde(default)]
     pub routes: BTreeMap<Url, Url>,
 }
@@ -44,6 +53,7 @@ pub type WallClock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// Everything outside the process. Tests substitute versions that fail on demand.
 pub struct Dependencies {
+    /// The task's ledger.
     pub ledger: Arc<dyn Ledger>,
     /// The URLs at which this process reaches `ledger`. The cluster map must list each.
     pub ledger_endpoints: Vec<String>,
@@ -53,6 +63,7 @@ pub struct Dependencies {
     pub quorum: Quorum,
     /// The source of the process id and of all jitter. No two processes may share its seed.
     pub rng: StdRng,
+    /// The source of the Unix time.
     pub wall_clock: WallClock,
     /// The metrics of the calls to the ledger, the stores and the replicas.
     pub call_metrics: CallMetrics,
@@ -93,6 +104,7 @@ impl Dependencies {
 /// What [`ClusterAccess::open_dependencies_with`] does if it cannot read the ledger.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UnreachableLedger {
+    /// It returns the ledger's error.
     Fail,
     /// It keeps the configured epoch, and no map. Only a node may do so: it follows the ledger's
     /// map, and its first read of a later epoch fails with [`StateError::EpochChanged`].
@@ -100,6 +112,7 @@ pub enum UnreachableLedger {
 }
 
 impl ClusterAccess {
+    /// Reads the receipt key, and fails unless `trust` lists it.
     pub fn load_receipt_key(&self, trust: &Trust) -> Result<SigningKey, StateError> {
         let receipt_key = read_key_file(&self.receipt_key)?;
         if !trust.receipt_keys.contains(&receipt_key.public_key()) {
@@ -112,6 +125,7 @@ impl ClusterAccess {
         Ok(receipt_key)
     }
 
+    /// Reads the trust file, which describes epoch 0.
     pub fn load_trust(&self) -> Result<Trust, StateError> {
         let text =
             std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;

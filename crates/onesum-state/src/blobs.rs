@@ -13,7 +13,7 @@ pub const RESULTS: &str = "results";
 pub const OUTCOMES: &str = "outcomes";
 
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
-pub const OUTCOME_GROUP_SIZE: u64 = 1_000;
+pub(crate) const OUTCOME_GROUP_SIZE: u64 = 1_000;
 
 /// Names the directory of `round` under [`CHECKPOINTS`] or [`RESULTS`].
 pub fn build_round_directory(kind: &str, round: RoundNumber) -> String {
@@ -35,6 +35,7 @@ pub fn build_checkpoint_directory(round: RoundNumber, process: ProcessId, attemp
     )
 }
 
+/// Returns the name and the holders of the blob of `checkpoint`.
 pub fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> CheckpointLocation {
     let name = BlobName {
         directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),
@@ -52,6 +53,7 @@ pub fn build_range_directory(round: RoundNumber, range_index: usize) -> String {
     )
 }
 
+/// Returns the name and the holders of the blob of `record`.
 pub fn locate_range_sum(
     round: RoundNumber,
     range_index: usize,
@@ -65,6 +67,7 @@ pub fn locate_range_sum(
     CheckpointLocation { name, holders }
 }
 
+/// Names the sum or the member list of `round` that has `digest`.
 pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
     BlobName {
         directory: build_round_directory(RESULTS, round),
@@ -78,10 +81,12 @@ pub fn build_model_directory(round: RoundNumber, digest: ModelDigest) -> String 
     format!("{round_directory}/model-{:.56}", digest.to_string())
 }
 
+/// Names the directory of one group of consecutive rounds' certificates.
 pub fn build_outcome_group_directory(group_index: u64) -> String {
     format!("{OUTCOMES}/{group_index}")
 }
 
+/// Names the directory of the certificate of `round`, inside that of its group.
 pub fn build_outcome_directory(round: RoundNumber) -> String {
     format!(
         "{}/{round}",

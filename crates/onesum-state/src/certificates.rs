@@ -11,7 +11,7 @@ use crate::blobs::{
 use crate::error::Result;
 
 /// Returns every certificate of `round` that the replicas of `task` have signed.
-pub async fn read_certificates(
+pub(crate) async fn read_certificates(
     blobs: &BlobStore,
     task: &Task,
     round: RoundNumber,

@@ -7,10 +7,12 @@ use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError, LedgerId};
 use onesum_transport::TransportError;
 
+/// A result whose error defaults to [`StateError`].
 pub type Result<T, E = StateError> = std::result::Result<T, E>;
 
 /// A failure of the ledger, the stores or the replicas, or a disagreement between them.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
 pub enum StateError {
     #[error("{0}")]
     Config(String),
@@ -64,6 +66,7 @@ pub enum StateError {
 
 /// A reason not to use a ledger that only an operator can resolve.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
 pub enum LedgerMismatch {
     #[error(
         "the ledger's file is missing; mount its disk or, if it is lost, run `onesum restore` after copying any snapshot there"

@@ -1,11 +1,6 @@
 //! The state that a deployment's aggregators and an operator's commands share: the ledger's records, the cluster map,
 //! the names of blobs, and the replicas' mark of the ledger.
 
-#![allow(
-    missing_docs,
-    reason = "only other crates of this workspace use these items"
-)]
-
 mod access;
 pub mod blobs;
 pub mod certificates;

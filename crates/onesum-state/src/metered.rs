@@ -25,13 +25,14 @@ const CALL_BUCKETS_SECONDS: [f64; 10] = [0.002, 0.005, 0.01, 0.025, 0.1, 0.25, 0
 /// The metrics of the dependencies that it has wrapped.
 #[derive(Clone, Default)]
 pub struct CallMetrics {
+    /// Holds the metrics of every wrapped dependency.
     pub registry: Registry,
     /// A store is opened again when the map changes its address or its volume.
     store_meters: Arc<Mutex<BTreeMap<StoreId, CallMeter>>>,
 }
 
 impl CallMetrics {
-    pub fn meter_links(
+    pub(crate) fn meter_links(
         &self,
         links: [Arc<dyn ReplicaLink>; REPLICA_COUNT],
     ) -> [Arc<dyn ReplicaLink>; REPLICA_COUNT] {
@@ -43,7 +44,7 @@ impl CallMetrics {
         })
     }
 
-    pub fn meter_store(&self, id: StoreId, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
+    pub(crate) fn meter_store(&self, id: StoreId, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
         let add_meter = || self.add_meter("store", "calls to a blob store", Some(id.0.into()));
         let meter = self
             .store_meters
@@ -54,7 +55,7 @@ impl CallMetrics {
         Arc::new(Metered { inner, meter })
     }
 
-    pub fn meter_ledger(&self, inner: Arc<dyn Ledger>) -> Arc<dyn Ledger> {
+    pub(crate) fn meter_ledger(&self, inner: Arc<dyn Ledger>) -> Arc<dyn Ledger> {
         let meter = self.add_meter("ledger", "reads and commits of the ledger", None);
         Arc::new(Metered { inner, meter })
     }
@@ -77,6 +78,7 @@ impl CallMetrics {
     }
 }
 
+/// The duration of the calls to one dependency, and the number in flight.
 #[derive(Clone)]
 pub struct CallMeter {
     seconds: Histogram,
@@ -84,6 +86,7 @@ pub struct CallMeter {
 }
 
 impl CallMeter {
+    /// Awaits `call`, and records its duration even if the future is dropped.
     pub async fn measure_call<T>(&self, call: impl Future<Output = T>) -> T {
         self.pending_count.inc();
         let _pending = PendingCall {
@@ -204,6 +207,7 @@ impl Ledger for Metered<dyn Ledger> {
     }
 }
 
+/// Adds `metric` to `registry` and returns it. It panics on an invalid or repeated name.
 pub fn register<M: prometheus::core::Collector + Clone + 'static>(
     registry: &Registry,
     metric: prometheus::Result<M>,

@@ -25,6 +25,7 @@ pub struct FailureLog {
 }
 
 impl FailureLog {
+    /// `failure_counts` must have one label, which takes the step.
     pub fn new(failure_counts: IntCounterVec) -> Self {
         Self {
             failure_counts,
@@ -56,6 +57,7 @@ impl FailureLog {
         }
     }
 
+    /// Counts a failure of `step`, and logs `error` if [`Self::should_log`] allows it.
     pub fn report_failure(&self, step: &'static str, error: &dyn Display) {
         self.failure_counts.with_label_values(&[step]).inc();
         if self.should_log(step) {

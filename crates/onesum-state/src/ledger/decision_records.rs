@@ -22,7 +22,7 @@ use super::versioned::Versioned;
 use crate::error::Result;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct DecisionClock {
+pub(crate) struct DecisionClock {
     /// No decision in the ledger is later.
     latest: DecisionVersion,
     baseline: Option<Baseline>,
@@ -86,6 +86,7 @@ pub async fn has_uncounted_merge(ledger: &dyn Ledger) -> Result<bool> {
     Ok(ledger.get(keys::UNCOUNTED_MERGE).await?.is_some())
 }
 
+/// Records whether a restore has changed devices that no command counts yet.
 pub async fn set_uncounted_merge(ledger: &dyn Ledger, is_set: bool) -> Result<()> {
     let change = match is_set {
         true => Transaction::new().put(keys::UNCOUNTED_MERGE, Bytes::new()),

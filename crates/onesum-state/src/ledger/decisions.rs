@@ -13,14 +13,24 @@ use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
 /// The earlier builds began each epoch after a multiple of this, and some stored only a round.
 const OLD_ROUND_BLOCK_SIZE: u64 = 1_000_000;
 
+/// Orders the decisions about one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum DecisionVersion {
-    /// An earlier build made the decision. It was in force in `epoch`, after `command_count` commands.
-    Migrated { epoch: u64, command_count: u64 },
-    /// `epoch` is a `recovery_count`. `sequence` exceeds every one that the ledger had, and is at least
-    /// the Unix time in microseconds. So the clock matters only for commands of which neither ledger had
+    /// An earlier build made the decision.
+    Migrated {
+        /// The epoch in which the decision was in force.
+        epoch: u64,
+        /// The number of commands after which it was in force.
+        command_count: u64,
+    },
+    /// A command made the decision. The clock matters only for commands of which neither ledger had
     /// the other, as in two copies of a deployment. The epochs of two copies have no order either.
-    Command { epoch: u64, sequence: u64 },
+    Command {
+        /// The `recovery_count` of the command's epoch.
+        epoch: u64,
+        /// Exceeds every one that the ledger had, and is at least the Unix time in microseconds.
+        sequence: u64,
+    },
 }
 
 impl Default for DecisionVersion {
@@ -68,9 +78,12 @@ impl DecisionVersion {
     }
 }
 
+/// The latest revocation or reinstatement of one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decision {
+    /// When the decision was made.
     pub version: DecisionVersion,
+    /// `false` for a reinstatement.
     pub is_revoked: bool,
 }
 
@@ -99,6 +112,7 @@ impl Document for DecisionVersion {
 /// of `epoch` up to `command_count`, so that it lacks their devices only because they were reinstated.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Baseline {
+    /// The `epoch` and `command_count` of the migrated ledger.
     pub version: DecisionVersion,
     /// The first bytes of the ids that its commands had named.
     pub shards: BTreeSet<u8>,
@@ -124,9 +138,12 @@ impl Baseline {
     }
 }
 
+/// The revocations and reinstatements that a ledger or a backup holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decisions {
+    /// The latest decision about each device that has one.
     pub devices: BTreeMap<DeviceId, Decision>,
+    /// What the ledger of an earlier release showed at its migration.
     pub baseline: Option<Baseline>,
     /// What a backup of release 0.3 shows about the ledger that it is merged with. It is not kept, since
     /// that backup may have followed an accepted loss, which another backup can still make up for.
@@ -154,6 +171,7 @@ impl Decisions {
         }
     }
 
+    /// Whether the latest decision about `device_id` is a revocation.
     pub fn is_revoked(&self, device_id: DeviceId) -> bool {
         (self.devices.get(&device_id)).is_some_and(|decision| decision.is_revoked)
     }
@@ -204,6 +222,7 @@ impl CommandHistory {
         }
     }
 
+    /// Returns the version of the latest command, or the default if there is none.
     pub fn find_last_version(&self) -> DecisionVersion {
         let versions = self.epochs.iter().map(|(&epoch, commands)| {
             let sequence = commands.last_sequence;

@@ -68,7 +68,7 @@ fn put_first_round(transaction: Transaction, task: &Task, duration: Duration) ->
 }
 
 /// Builds the transaction that halts the epoch of `head`, and adds `witness` to the evidence.
-pub fn build_halt(head: &Head, witness: &Witness) -> Transaction {
+pub(crate) fn build_halt(head: &Head, witness: &Witness) -> Transaction {
     build_witness_merge(head, keys::ROLLBACK, &head.rollback, witness)
 }
 
@@ -81,12 +81,12 @@ impl Head {
     }
 
     /// Builds the transaction that adds `witness` to the pending witness.
-    pub fn build_pending_witness(&self, witness: &Witness) -> Transaction {
+    pub(crate) fn build_pending_witness(&self, witness: &Witness) -> Transaction {
         build_witness_merge(self, keys::PENDING_WITNESS, &self.pending_witness, witness)
     }
 
     /// Builds the transaction that deletes the pending witness, unless that has changed.
-    pub fn build_pending_witness_deletion(&self) -> Transaction {
+    pub(crate) fn build_pending_witness_deletion(&self) -> Transaction {
         (self.require_same_witnesses(self.require_open_round())).delete(keys::PENDING_WITNESS)
     }
 

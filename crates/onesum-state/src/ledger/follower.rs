@@ -30,12 +30,17 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The longest time for which arriving bytes excuse a silent watch. They may be those of other calls.
 const MAX_DELIVERY_TIME: Duration = Duration::from_secs(600);
 
+/// Keeps a [`LedgerView`] up to date.
 pub struct LedgerFollower {
+    /// The ledger to follow.
     pub ledger: Arc<dyn Ledger>,
+    /// The task in this process's epoch.
     pub task: Task,
     /// It gets each map before the view does.
     pub stores: StoreSet,
+    /// The view to update.
     pub view: Arc<LedgerView>,
+    /// Counts the reads and watches that are retried.
     pub failures: FailureLog,
 }
 

@@ -26,10 +26,14 @@ use crate::error::{Result, StateError};
 /// the next outcomes delete.
 const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
 
+/// The records under `head/`, as of one ledger version.
 #[derive(Clone, Debug)]
 pub struct Head {
+    /// The epoch and the open round.
     pub schedule: Versioned<Schedule>,
+    /// The cluster map.
     pub map: Versioned<Arc<ClusterMap>>,
+    /// The open round's clock, and its leader.
     pub clock: Versioned<Clock>,
     /// The nodes that have recently taken uploads, by name.
     pub nodes: BTreeMap<String, NodeRecord>,
@@ -42,16 +46,21 @@ pub struct Head {
     pub lost_rounds: BTreeSet<RoundNumber>,
     /// The models that the trainer assigned to unfinished rounds. None of them changes.
     pub models: BTreeMap<RoundNumber, Versioned<RoundModel>>,
+    /// The certificate of the latest finished round.
     pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
+    /// The version of the latest revocation or reinstatement.
     pub revocations_version: Option<Version>,
     /// No later batch adds a device that was revoked before this version.
     pub revocation_fence: Option<Version>,
+    /// `None` until a command writes it. See [`Self::get_lineage`].
     pub lineage: Option<Versioned<Lineage>>,
     /// Evidence that the replicas were rolled back. It halts the epoch.
     pub rollback: Option<Versioned<Witness>>,
     /// Certificates that have yet to be compared with the replicas. They pause the epoch.
     pub pending_witness: Option<Versioned<Witness>>,
+    /// The id of the epoch's ratchet, once a node has recorded it.
     pub ratchet: Option<Versioned<RatchetRecord>>,
+    /// Present while decisions wait for the confirmation of the replicas' states.
     pub unconfirmed_start: Option<Versioned<UnconfirmedStart>>,
     /// The epoch's first round, unless this is epoch 0.
     pub epoch_start: Option<RoundNumber>,
@@ -176,10 +185,12 @@ impl Head {
         transaction.put(keys::build_lost_key(round), Bytes::new())
     }
 
+    /// Adds the write of the record of the node `name` to `transaction`.
     pub fn put_node(transaction: Transaction, name: &str, node: NodeRecord) -> Transaction {
         transaction.put(keys::build_node_key(name), node.to_bytes())
     }
 
+    /// Adds the deletion of the record of the node `name` to `transaction`.
     pub fn delete_node(transaction: Transaction, name: &str) -> Transaction {
         transaction.delete(keys::build_node_key(name))
     }
@@ -194,6 +205,7 @@ impl Head {
         (self.require_same_clock(self.require_open_round())).put(keys::CLOCK, clock.to_bytes())
     }
 
+    /// Returns the lineage, or the default if there is no record.
     pub fn get_lineage(&self) -> Lineage {
         (self.lineage.as_ref()).map_or_else(Lineage::default, |lineage| lineage.value.clone())
     }
@@ -217,6 +229,7 @@ impl Head {
             && self.unconfirmed_start.is_none()
     }
 
+    /// Whether the clock names `process` as the leader.
     pub fn is_led_by(&self, process: ProcessId) -> bool {
         self.clock.value.leader == Some(process)
     }
@@ -226,10 +239,12 @@ impl Head {
         (self.last_certificate()).map_or(0, |last| last.statement.members.count)
     }
 
+    /// The round that takes uploads.
     pub fn open_round(&self) -> RoundNumber {
         self.schedule.value.open_round
     }
 
+    /// The certificate in [`Self::last_outcome`].
     pub fn last_certificate(&self) -> Option<&Certificate<Outcome>> {
         self.last_outcome.as_ref().map(|outcome| &outcome.value)
     }
@@ -242,7 +257,7 @@ impl Head {
 
     /// Whether this snapshot lacks a write that `other` holds. Versions alone do not show that,
     /// because a restore of etcd can raise its revision.
-    pub fn is_behind(&self, other: &Self) -> bool {
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let get_progress = |head: &Self| (head.open_round(), head.clock.value.tick_count);
         self.clock.version < other.clock.version
             || get_progress(self) < get_progress(other)
@@ -356,7 +371,7 @@ async fn explain_task_mismatch(
     })
 }
 
-pub fn require_unchanged<T>(
+pub(crate) fn require_unchanged<T>(
     transaction: Transaction,
     key: &str,
     record: &Option<Versioned<T>>,
@@ -368,18 +383,22 @@ pub fn require_unchanged<T>(
 }
 
 /// Extends `transaction` to return every duty to the leader.
-pub fn delete_leases(transaction: Transaction) -> Transaction {
+pub(crate) fn delete_leases(transaction: Transaction) -> Transaction {
     (Duty::ALL.map(keys::get_lease_key).into_iter()).fold(transaction, Transaction::delete)
 }
 
-pub fn build_first_schedule(task: &Task) -> Schedule {
+pub(crate) fn build_first_schedule(task: &Task) -> Schedule {
     Schedule {
         task_digest: task.digest(),
         open_round: task.parameters().first_round,
     }
 }
 
-pub fn put_schedule(transaction: Transaction, schedule: Schedule, clock: Clock) -> Transaction {
+pub(crate) fn put_schedule(
+    transaction: Transaction,
+    schedule: Schedule,
+    clock: Clock,
+) -> Transaction {
     transaction
         .put(keys::SCHEDULE, schedule.to_bytes())
         .put(keys::CLOCK, clock.to_bytes())

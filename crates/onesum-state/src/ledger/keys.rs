@@ -41,34 +41,46 @@ use onesum_protocol::{DeviceId, Digest, RoundNumber};
 
 use super::records::{Duty, ProcessId};
 
-pub const DECISION_CLOCK: &str = "decision-clock";
+pub(crate) const DECISION_CLOCK: &str = "decision-clock";
+/// The prefix of the devices' confirmations of a start.
 pub const CONFIRMATION_PREFIX: &str = "confirmations/";
-pub const EPOCHS: &str = "epochs";
+pub(crate) const EPOCHS: &str = "epochs";
+/// The prefix of the records that make up a [`Head`](super::Head).
 pub const HEAD_PREFIX: &str = "head/";
+/// The key of the [`Schedule`](super::Schedule).
 pub const SCHEDULE: &str = "head/schedule";
+/// The key of the open round's [`Clock`](super::Clock).
 pub const CLOCK: &str = "head/clock";
+/// The key of the cluster map.
 pub const MAP: &str = "head/map";
+/// The key of the latest outcome certificate.
 pub const OUTCOME: &str = "head/outcome";
+/// The key of the [`Retention`](super::Retention) boundary.
 pub const RETENTION: &str = "head/retention";
+/// The key whose version changes with every revocation and reinstatement.
 pub const REVOCATIONS: &str = "head/revocations";
-pub const REVOCATION_FENCE: &str = "head/revocation-fence";
+pub(crate) const REVOCATION_FENCE: &str = "head/revocation-fence";
+/// The key of the [`Lineage`](super::Lineage).
 pub const LINEAGE: &str = "head/lineage";
-pub const ROLLBACK: &str = "head/rollback";
-pub const PENDING_WITNESS: &str = "head/witness";
-pub const REPLICA_PREFIX: &str = "head/replicas/";
-pub const RATCHET: &str = "head/replicas/ratchet";
-pub const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
+pub(crate) const ROLLBACK: &str = "head/rollback";
+pub(crate) const PENDING_WITNESS: &str = "head/witness";
+pub(crate) const REPLICA_PREFIX: &str = "head/replicas/";
+pub(crate) const RATCHET: &str = "head/replicas/ratchet";
+pub(crate) const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
+/// The prefix of the [`NodeRecord`](super::NodeRecord)s.
 pub const NODE_PREFIX: &str = "head/nodes/";
+/// The prefix of the [`RoundModel`](super::RoundModel)s.
 pub const MODEL_PREFIX: &str = "head/models/";
-pub const LOST_PREFIX: &str = "head/lost/";
-pub const REVOCATION_SHARD_PREFIX: &str = "revocations/";
+pub(crate) const LOST_PREFIX: &str = "head/lost/";
+pub(crate) const REVOCATION_SHARD_PREFIX: &str = "revocations/";
+/// The prefix of the revoked devices.
 pub const REVOKED_PREFIX: &str = "revoked/";
-pub const REINSTATED_PREFIX: &str = "reinstated/";
-pub const UNCOUNTED_MERGE: &str = "uncounted-merge";
-pub const RESTORED_REVOCATIONS: &str = "restored-revocations";
-pub const ROUND_PREFIX: &str = "rounds/";
+pub(crate) const REINSTATED_PREFIX: &str = "reinstated/";
+pub(crate) const UNCOUNTED_MERGE: &str = "uncounted-merge";
+pub(crate) const RESTORED_REVOCATIONS: &str = "restored-revocations";
+pub(crate) const ROUND_PREFIX: &str = "rounds/";
 
-pub fn get_lease_key(duty: Duty) -> &'static str {
+pub(crate) fn get_lease_key(duty: Duty) -> &'static str {
     match duty {
         Duty::Announce => "head/announcer",
         Duty::Finalize => "head/finalizer",
@@ -76,56 +88,60 @@ pub fn get_lease_key(duty: Duty) -> &'static str {
     }
 }
 
-pub fn build_confirmation_prefix(nonce: Digest) -> String {
+pub(crate) fn build_confirmation_prefix(nonce: Digest) -> String {
     format!("{CONFIRMATION_PREFIX}{nonce}/")
 }
 
-pub fn build_node_key(node_name: &str) -> String {
+pub(crate) fn build_node_key(node_name: &str) -> String {
     format!("{NODE_PREFIX}{node_name}")
 }
 
-pub fn build_lost_key(round: RoundNumber) -> String {
+pub(crate) fn build_lost_key(round: RoundNumber) -> String {
     format!("{LOST_PREFIX}{round}")
 }
 
+/// Returns the key of the model of `round`.
 pub fn build_model_key(round: RoundNumber) -> String {
     format!("{MODEL_PREFIX}{round}")
 }
 
-pub fn build_refusals_prefix(round: RoundNumber) -> String {
+pub(crate) fn build_refusals_prefix(round: RoundNumber) -> String {
     format!("refusals/{round}/")
 }
 
+/// Returns the prefix of the announcement, log, coverage, ranges and abort request of `round`.
 pub fn build_round_prefix(round: RoundNumber) -> String {
     format!("{ROUND_PREFIX}{round}/")
 }
 
+/// Returns the key of the announcement of `round`.
 pub fn build_announcement_key(round: RoundNumber) -> String {
     build_round_prefix(round) + "announcement"
 }
 
+/// Returns the prefix of the batches of `round`.
 pub fn build_log_prefix(round: RoundNumber) -> String {
     build_round_prefix(round) + "log/"
 }
 
 /// The padding makes key order equal index order.
-pub fn build_batch_key(round: RoundNumber, process: ProcessId, batch_index: u32) -> String {
+pub(crate) fn build_batch_key(round: RoundNumber, process: ProcessId, batch_index: u32) -> String {
     format!("{}{process}/{batch_index:010}", build_log_prefix(round))
 }
 
-pub fn build_coverage_key(round: RoundNumber) -> String {
+pub(crate) fn build_coverage_key(round: RoundNumber) -> String {
     build_round_prefix(round) + "coverage"
 }
 
 /// The kinds of a round's records that the view follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RoundKey {
+pub(crate) enum RoundKey {
     Announcement,
     Log,
     Coverage,
 }
 
-pub fn parse_round_key(key: &str) -> Option<(RoundNumber, RoundKey)> {
+pub(crate) fn parse_round_key(key: &str) -> Option<(RoundNumber, RoundKey)> {
     let mut parts = key.strip_prefix(ROUND_PREFIX)?.split('/');
     let round = parts.next()?.parse().ok()?;
     let kind = match parts.next()? {
@@ -137,22 +153,24 @@ pub fn parse_round_key(key: &str) -> Option<(RoundNumber, RoundKey)> {
     Some((round, kind))
 }
 
-pub fn build_range_prefix(round: RoundNumber) -> String {
+pub(crate) fn build_range_prefix(round: RoundNumber) -> String {
     build_round_prefix(round) + "ranges/"
 }
 
-pub fn build_abort_key(round: RoundNumber) -> String {
+pub(crate) fn build_abort_key(round: RoundNumber) -> String {
     build_round_prefix(round) + "abort"
 }
 
+/// Returns the key that exists while `device_id` is revoked.
 pub fn build_revocation_key(device_id: DeviceId) -> String {
     format!("{REVOKED_PREFIX}{device_id}")
 }
 
-pub fn build_reinstatement_key(device_id: DeviceId) -> String {
+pub(crate) fn build_reinstatement_key(device_id: DeviceId) -> String {
     format!("{REINSTATED_PREFIX}{device_id}")
 }
 
+/// Returns the key whose version changes with each device that has the first byte of `device_id`.
 pub fn build_revocation_shard_key(device_id: DeviceId) -> String {
     format!("{REVOCATION_SHARD_PREFIX}{:02x}", device_id.0[0])
 }

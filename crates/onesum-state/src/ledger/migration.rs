@@ -8,6 +8,7 @@ use onesum_protocol::{Digest, Document, Entry};
 use super::decisions::CommandHistory;
 use super::records::{Batch, Checkpoint, Lineage, NewMembers, ProcessId};
 
+/// A [`Batch`] in format version 1, which has no refusals and no holders.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct BatchV1 {
     process: ProcessId,
@@ -40,6 +41,7 @@ impl From<BatchV1> for Batch {
     }
 }
 
+/// A [`Lineage`] in format version 1, which only counts the revoke commands.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LineageV1 {
     generation: u64,
@@ -83,6 +85,7 @@ impl From<LineageV2> for Lineage {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Refusals {
     process: ProcessId,
+    /// The uploads that failed validation.
     pub uploads: Vec<RefusedUpload>,
 }
 

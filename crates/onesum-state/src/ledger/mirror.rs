@@ -13,10 +13,10 @@ use super::view::LedgerView;
 use crate::error::{Result, StateError};
 
 /// The records that a [`Mirror`] needs.
-pub const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_PREFIX];
+pub(crate) const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_PREFIX];
 
 /// After an error, only [`Self::apply_snapshot`] may be called.
-pub struct Mirror<'a> {
+pub(crate) struct Mirror<'a> {
     ledger: &'a dyn Ledger,
     task: &'a Task,
     stores: &'a StoreSet,
@@ -41,7 +41,11 @@ impl<'a> Mirror<'a> {
     }
 
     /// Takes the `records` of a read that began at `read_at`. Returns `false` if the ledger is empty.
-    pub async fn apply_snapshot(&mut self, records: Vec<Record>, read_at: Instant) -> Result<bool> {
+    pub(crate) async fn apply_snapshot(
+        &mut self,
+        records: Vec<Record>,
+        read_at: Instant,
+    ) -> Result<bool> {
         let (head_records, mut round_records): (Vec<_>, Vec<_>) =
             (records.into_iter()).partition(|record| record.key.starts_with(keys::HEAD_PREFIX));
         self.head_records = (head_records.into_iter())
@@ -66,7 +70,7 @@ impl<'a> Mirror<'a> {
     }
 
     /// Takes the commit after the last snapshot or commit.
-    pub async fn apply_commit(&mut self, commit: Commit) -> Result<()> {
+    pub(crate) async fn apply_commit(&mut self, commit: Commit) -> Result<()> {
         let previous = self.view.wait_for(|_| true).await;
         let version = commit.position.version;
         let (mut has_head_changed, mut round_changes) = (false, Vec::new());

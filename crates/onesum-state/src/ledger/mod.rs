@@ -35,7 +35,8 @@ pub use decision_records::{
 pub use decisions::{
     Baseline, CommandHistory, Decision, DecisionVersion, Decisions, hash_revoked_devices,
 };
-pub use epochs::{build_epoch_start, build_halt, build_ledger_start, load_epochs};
+pub(crate) use epochs::build_halt;
+pub use epochs::{build_epoch_start, build_ledger_start, load_epochs};
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub use map::read_map;

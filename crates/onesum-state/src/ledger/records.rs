@@ -25,7 +25,9 @@ impl fmt::Display for ProcessId {
 /// Which round takes uploads. Every earlier round is closed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
+    /// The digest of the ledger's epoch.
     pub task_digest: Digest,
+    /// The round that takes uploads.
     pub open_round: RoundNumber,
 }
 
@@ -43,6 +45,7 @@ impl Document for Schedule {
 pub struct Clock {
     /// The deadline without any extension.
     pub duration_ms: u64,
+    /// The round's intake time so far.
     pub elapsed_ms: u64,
     /// The latest time at which the round had fewer than the minimum of members.
     pub underfilled_ms: u64,
@@ -79,6 +82,7 @@ impl Document for Clock {
 /// One node's facts about `round`, in the times of its [`Clock`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeRecord {
+    /// The round that was open when the node wrote the record.
     pub round: RoundNumber,
     /// The latest time at which the node lost or refused uploads while the round was underfilled.
     pub loss_ms: Option<u64>,
@@ -109,16 +113,22 @@ pub type HolderIds = [Option<u16>; 2];
 /// A stored running sum: every masked update that one process committed in one round, up to a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
+    /// The process that stored the sum.
     pub process: ProcessId,
+    /// Distinguishes the checkpoints of one process.
     pub attempt: u64,
+    /// The digest of the blob.
     pub digest: Digest,
+    /// The stores that hold the blob.
     pub holder_ids: HolderIds,
 }
 
 /// A stored sum of one range of all checkpoints of a closed round.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct RangeRecord {
+    /// The digest of the blob.
     pub digest: Digest,
+    /// The stores that hold the blob.
     pub holder_ids: HolderIds,
 }
 
@@ -130,7 +140,9 @@ impl Document for RangeRecord {
 /// One commit of one process.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
+    /// The process that committed the batch.
     pub process: ProcessId,
+    /// `None` if the batch has only refusals.
     pub members: Option<NewMembers>,
     /// Devices whose uploads failed validation. None of them can become a member of the round afterwards.
     pub refusals: Vec<RefusedUpload>,
@@ -145,14 +157,18 @@ impl Document for Batch {
 /// Entries, and the checkpoint that includes them and supersedes its process's previous one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct NewMembers {
+    /// The running sum with the updates of `entries`.
     pub checkpoint: Checkpoint,
+    /// The new members, in log order.
     pub entries: Vec<Entry>,
 }
 
 /// The first verdicts of a round, of which a quorum of replicas has held a watermark.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CoveredPrefix {
+    /// The members in the prefix.
     pub members: MemberSet,
+    /// The devices that the prefix excludes from the round.
     pub exclusion: Exclusion,
 }
 
@@ -175,6 +191,7 @@ impl Document for RoundModel {
 pub struct Lineage {
     /// How often `onesum activate` has replaced the ledger.
     pub generation: u64,
+    /// The revoke commands that the ledger includes.
     pub commands: CommandHistory,
 }
 
@@ -196,6 +213,7 @@ pub enum Duty {
 }
 
 impl Duty {
+    /// Every duty.
     pub const ALL: [Self; 3] = [Self::Announce, Self::Finalize, Self::Maintain];
 
     /// The step under which its failures are logged and counted.
@@ -211,6 +229,7 @@ impl Duty {
 /// The process that is doing a [`Duty`]. Each write of it shows that this continues.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LeaseRecord {
+    /// The process that holds the lease.
     pub holder: ProcessId,
 }
 

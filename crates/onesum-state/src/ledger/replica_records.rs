@@ -32,7 +32,7 @@ impl Document for UnconfirmedStart {
 
 /// Devices that have confirmed one [`UnconfirmedStart`]. Other batches may repeat them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ConfirmationBatch(pub BTreeSet<DeviceId>);
+pub(crate) struct ConfirmationBatch(pub BTreeSet<DeviceId>);
 
 impl Document for ConfirmationBatch {
     const NAME: &'static str = "confirmation batch";

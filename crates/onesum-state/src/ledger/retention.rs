@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Document, RoundNumber};
 
+/// The first round that keeps its results.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -21,6 +22,7 @@ impl Document for Retention {
 }
 
 impl Retention {
+    /// Whether the results of `round` have expired.
     pub fn is_expired(&self, round: RoundNumber) -> bool {
         Some(round) < self.first_retained_round
     }

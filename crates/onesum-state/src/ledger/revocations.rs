@@ -30,6 +30,7 @@ const CONCURRENT_READ_COUNT: usize = 32;
 /// nodes repeat an append.
 const FENCE_DELAY: Duration = Duration::from_secs(2);
 
+/// This process's copy of the revoked devices.
 pub struct Revocations {
     ledger: Arc<dyn Ledger>,
     /// The ids in ascending order, by their first byte.
@@ -41,6 +42,7 @@ pub struct Revocations {
 }
 
 impl Revocations {
+    /// Returns an empty copy, without reading `ledger`.
     pub fn new(ledger: Arc<dyn Ledger>) -> Self {
         Self {
             ledger,
@@ -55,6 +57,7 @@ impl Revocations {
             .is_some_and(|shard| shard.binary_search(&device_id).is_ok())
     }
 
+    /// Counts the revoked devices in the copy.
     pub fn count_devices(&self) -> usize {
         self.shards.read().values().map(Vec::len).sum()
     }
@@ -138,7 +141,7 @@ impl Revocations {
 
 /// Runs `read` for each of the shards `first_bytes`, and returns the results in their order. etcd visits
 /// all remaining keys for each page of a scan, so one scan of a long list would exceed its timeout.
-pub async fn map_shards<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn map_shards<T, F: Future<Output = Result<T>>>(
     first_bytes: impl IntoIterator<Item = u8>,
     read: impl FnMut(u8) -> F,
 ) -> Result<Vec<T>> {
@@ -149,7 +152,7 @@ pub async fn map_shards<T, F: Future<Output = Result<T>>>(
     .await
 }
 
-pub async fn read_shard_versions(ledger: &dyn Ledger) -> Result<BTreeMap<u8, Version>> {
+pub(crate) async fn read_shard_versions(ledger: &dyn Ledger) -> Result<BTreeMap<u8, Version>> {
     let records = ledger.scan(keys::REVOCATION_SHARD_PREFIX, "").await?;
     let versions = records.iter().filter_map(|record| {
         let digits = record.key.strip_prefix(keys::REVOCATION_SHARD_PREFIX)?;
@@ -181,7 +184,7 @@ async fn read_shard(ledger: &dyn Ledger, first_byte: u8) -> Result<Vec<DeviceId>
     Ok(device_ids.collect())
 }
 
-pub async fn write_fence(ledger: &dyn Ledger) -> Result<()> {
+pub(crate) async fn write_fence(ledger: &dyn Ledger) -> Result<()> {
     let fence = Transaction::new().put(keys::REVOCATION_FENCE, Bytes::new());
     let _unconditional = ledger.commit(fence).await?;
     Ok(())

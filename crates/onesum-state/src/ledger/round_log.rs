@@ -24,6 +24,7 @@ use crate::error::{Result, StateError};
 
 const REFUSAL_CHAIN_CONTEXT: &str = "onesum v4 refusal chain";
 
+/// A copy of one round's log, with the members and checkpoints that its batches give.
 pub struct RoundLog {
     round: RoundNumber,
     max_clients: u32,
@@ -35,6 +36,7 @@ pub struct RoundLog {
 /// What a copy of the log says about a process's latest batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchStatus {
+    /// The copy does not have it.
     Absent,
     /// Its entries are members, and its checkpoint is part of the round's sum.
     Accepted,
@@ -45,6 +47,7 @@ pub enum BatchStatus {
 /// How much of a log a watermark covers. A greater extent includes a lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Extent {
+    /// The number of members that it covers.
     pub member_count: u32,
     /// Whether the round closed with exactly these members.
     pub is_final: bool,
@@ -53,6 +56,7 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Returns the extent of a watermark with `member_count` and `exclusion`.
     pub fn new(member_count: u32, exclusion: Exclusion) -> Self {
         Self {
             member_count,
@@ -63,7 +67,7 @@ impl Extent {
 }
 
 impl CoveredPrefix {
-    pub fn to_extent(self) -> Extent {
+    pub(crate) fn to_extent(self) -> Extent {
         Extent::new(self.members.count, self.exclusion)
     }
 }
@@ -92,6 +96,7 @@ struct WriterState {
 }
 
 impl RoundLog {
+    /// Returns an empty log that admits up to `max_clients` members.
     pub fn new(round: RoundNumber, max_clients: u32) -> Self {
         Self {
             round,
@@ -111,14 +116,17 @@ impl RoundLog {
         Ok(log)
     }
 
+    /// The round of the log.
     pub fn round(&self) -> RoundNumber {
         self.round
     }
 
+    /// The members so far, in log order.
     pub fn members(&self) -> &SharedMembers {
         &self.members
     }
 
+    /// Counts the members so far.
     pub fn count_members(&self) -> u32 {
         self.members.read().count()
     }
@@ -128,7 +136,7 @@ impl RoundLog {
         self.is_complete.load(Ordering::Acquire)
     }
 
-    pub fn mark_complete(&self) {
+    pub(crate) fn mark_complete(&self) {
         self.is_complete.store(true, Ordering::Release);
     }
 
@@ -247,7 +255,7 @@ impl RoundLog {
 
     /// Takes the round's coverage record, after every batch that precedes it. A late write can put
     /// one in a restored ledger, so it counts only if it names verdicts of this copy.
-    pub fn apply_coverage(&self, record: &Record) -> Result<()> {
+    pub(crate) fn apply_coverage(&self, record: &Record) -> Result<()> {
         let prefix @ CoveredPrefix { members, exclusion } = Versioned::decode(record)?.value;
         let mut state = self.state.lock();
         let has_members = self.members.read().to_prefix_set(members.count) == Some(members);
@@ -259,7 +267,7 @@ impl RoundLog {
     }
 
     /// Whether `records`, in the order of their versions, begin with those of this copy.
-    pub fn is_prefix_of<'a>(&self, records: impl Iterator<Item = &'a Record>) -> bool {
+    pub(crate) fn is_prefix_of<'a>(&self, records: impl Iterator<Item = &'a Record>) -> bool {
         let state = self.state.lock();
         let own = state.records.iter().map(|(key, version)| (key, *version));
         let stored = records.map(|record| (&record.key, record.version));

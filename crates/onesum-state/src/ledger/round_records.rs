@@ -95,6 +95,7 @@ pub async fn read_range_records(
         .collect()
 }
 
+/// Whether `onesum abort` has been run for `round`.
 pub async fn has_abort_request(ledger: &dyn Ledger, round: RoundNumber) -> Result<bool> {
     Ok(ledger.get(&keys::build_abort_key(round)).await?.is_some())
 }
@@ -129,6 +130,7 @@ pub async fn delete_finished_round(ledger: &dyn Ledger, head: &Head) -> Result<(
     }
 }
 
+/// Deletes the records of the uploads that `round` refused.
 pub async fn delete_refusals(ledger: &dyn Ledger, round: RoundNumber) -> Result<()> {
     let deletion = Transaction::new().delete_prefix(keys::build_refusals_prefix(round));
     let _unconditional = ledger.commit(deletion).await?;

@@ -11,11 +11,14 @@ use crate::error::{Result, StateError};
 /// A decoded record with the version that a transaction can require.
 #[derive(Clone, Debug)]
 pub struct Versioned<T> {
+    /// The decoded value.
     pub value: T,
+    /// The ledger version of the record's last write.
     pub version: Version,
 }
 
 impl<T: Document> Versioned<T> {
+    /// Fails with [`StateError::CorruptRecord`] unless `record` holds a `T`.
     pub fn decode(record: &Record) -> Result<Self> {
         let value = T::from_bytes(&record.value).map_err(describe_corruption(record))?;
         Ok(Self {
@@ -25,7 +28,7 @@ impl<T: Document> Versioned<T> {
     }
 }
 
-pub fn decode_map(record: &Record) -> Result<Versioned<Arc<ClusterMap>>> {
+pub(crate) fn decode_map(record: &Record) -> Result<Versioned<Arc<ClusterMap>>> {
     let map = ClusterMap::decode(&record.value).map_err(describe_corruption(record))?;
     Ok(Versioned {
         value: Arc::new(map),
@@ -54,7 +57,7 @@ pub fn decode_migrated<Old: Document, New: Document + From<Old>>(
 }
 
 /// Reads the chain without verifying it. It is empty in epoch 0.
-pub async fn read_epoch_chain(ledger: &dyn Ledger) -> Result<EpochChain> {
+pub(crate) async fn read_epoch_chain(ledger: &dyn Ledger) -> Result<EpochChain> {
     let record = ledger.get(keys::EPOCHS).await?;
     let chain = record.as_ref().map(Versioned::decode).transpose()?;
     Ok(chain.map(|chain| chain.value).unwrap_or_default())

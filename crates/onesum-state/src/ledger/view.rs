@@ -41,6 +41,7 @@ pub struct LedgerView {
 }
 
 impl LedgerView {
+    /// Returns a view without a head. Each round's log admits up to `max_clients` members.
     pub fn new(max_clients: u32) -> Self {
         Self {
             max_clients,
@@ -109,6 +110,7 @@ impl LedgerView {
         self.wait_for(|head| head.pending_round() > round).await
     }
 
+    /// Whether the view has a head in which `round` takes uploads.
     pub fn is_round_open(&self, round: RoundNumber) -> bool {
         self.head().is_some_and(|head| head.open_round() == round)
     }
@@ -137,6 +139,7 @@ impl LedgerView {
             .ok_or(StateError::RoundNotLoaded(round))
     }
 
+    /// Lists the view's logs of `first_round` and later rounds, in ascending order.
     pub fn list_logs_from(&self, first_round: RoundNumber) -> Vec<Arc<RoundLog>> {
         let logs = self.logs.lock();
         (logs.range(first_round..).map(|(_, log)| Arc::clone(log))).collect()
@@ -201,7 +204,7 @@ impl LedgerView {
 /// The follower's side.
 impl LedgerView {
     /// Returns once a read that begins now would serve a caller of [`Self::read_since`].
-    pub async fn wait_for_read_request(&self) {
+    pub(crate) async fn wait_for_read_request(&self) {
         let read_at = self.head().map(|head| head.read_at);
         let mut requests = self.read_request.subscribe();
         let request = requests.wait_for(|&time| time.is_some() && time >= read_at);
@@ -212,13 +215,13 @@ impl LedgerView {
         }
     }
 
-    pub fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {
+    pub(crate) fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {
         let create_log = || Arc::new(RoundLog::new(round, self.max_clients));
         Arc::clone(self.logs.lock().entry(round).or_insert_with(create_log))
     }
 
     /// The logs must hold every record that precedes `head`.
-    pub fn publish_head(&self, head: Head) {
+    pub(crate) fn publish_head(&self, head: Head) {
         let (pending_round, open_round) = (head.pending_round(), head.open_round());
         // The open round is further ahead than this only while a lost ledger is being recovered.
         let closed_end = open_round.min(pending_round.advance_by(DESCRIPTOR_LOOKAHEAD));
@@ -237,7 +240,7 @@ impl LedgerView {
     }
 
     /// Notes that the view holds every write that had finished at `read_at`.
-    pub fn confirm_head(&self, read_at: Instant) {
+    pub(crate) fn confirm_head(&self, read_at: Instant) {
         self.head.send_modify(|head| {
             if let Some(head) = head {
                 Arc::make_mut(head).read_at = read_at;
@@ -245,15 +248,15 @@ impl LedgerView {
         });
     }
 
-    pub fn publish_version(&self, version: Version) {
+    pub(crate) fn publish_version(&self, version: Version) {
         self.version.send_replace(Some(version));
     }
 
-    pub fn publish_absence(&self, absence: Option<LedgerMismatch>) {
+    pub(crate) fn publish_absence(&self, absence: Option<LedgerMismatch>) {
         *self.absence.lock() = absence;
     }
 
-    pub fn publish_failure(&self, error: LedgerError) {
+    pub(crate) fn publish_failure(&self, error: LedgerError) {
         self.read_failure.send_replace(Some(error));
     }
 }

@@ -64,7 +64,7 @@ pub fn plan_epoch<'a>(
 }
 
 /// Returns the first round of a recovery that knows of no round after `last_round`.
-pub fn compute_first_round(last_round: RoundNumber) -> RoundNumber {
+pub(crate) fn compute_first_round(last_round: RoundNumber) -> RoundNumber {
     let block_count = (last_round.advance_by(MIN_GAP_ROUND_COUNT).0).div_ceil(ROUND_BLOCK_SIZE);
     RoundNumber(block_count.saturating_mul(ROUND_BLOCK_SIZE)).next()
 }

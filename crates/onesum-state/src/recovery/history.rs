@@ -25,9 +25,13 @@ use crate::ledger::{Head, build_halt, run_transaction};
 
 /// The caller has verified the signatures of every witness that it passes.
 pub struct History {
+    /// The task in this process's epoch.
     pub task: Task,
+    /// The ledger that records a halt.
     pub ledger: Arc<dyn Ledger>,
+    /// The replicas with which a witness is compared.
     pub quorum: Quorum,
+    /// The stores that hold earlier certificates.
     pub blobs: BlobStore,
 }
 
@@ -215,6 +219,7 @@ impl History {
         Ok(())
     }
 
+    /// Records `witness` as evidence of a rollback, which halts the task until `onesum recover`.
     pub async fn halt_epoch(&self, witness: &Witness) -> Result<()> {
         let plan_step = |head: Arc<Head>| async move {
             if is_halted_by(witness, &head) {

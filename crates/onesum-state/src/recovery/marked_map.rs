@@ -5,23 +5,29 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_storage::{ClusterId, ClusterMap, StoreId};
 
+/// What a ledger mark records of the cluster map.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MarkedMap {
     /// The ledger, the stores and each backup hold the map with `digest`.
     Stored {
+        /// The map's cluster id.
         cluster_id: ClusterId,
+        /// The map's version.
         version: u64,
+        /// The digest of the encoded map.
         digest: [u8; 32],
     },
     /// The mark is from a release without a map.
     Unmigrated {
         /// How many stores had been added, plus how many removed.
         change_count: u64,
+        /// The stores that had been removed.
         removed_stores: BTreeSet<StoreId>,
     },
 }
 
 impl MarkedMap {
+    /// Describes `map`.
     pub fn new(map: &ClusterMap) -> Self {
         Self::Stored {
             cluster_id: map.cluster_id,
@@ -38,6 +44,7 @@ impl MarkedMap {
         }
     }
 
+    /// Returns `None` for the mark of a release without a map.
     pub fn get_cluster_id(&self) -> Option<ClusterId> {
         match self {
             Self::Stored { cluster_id, .. } => Some(*cluster_id),

@@ -33,18 +33,25 @@ const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 /// What the replicas that answered hold, by replica index.
 pub type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
 
+/// Reads and replaces the replicas' marks of the ledger, and compares the ledger with them.
 pub struct LedgerMarks {
+    /// The trust file, in this process's epoch.
     pub trust: Trust,
     receipt_key: SigningKey,
+    /// The replicas that hold the marks.
     pub quorum: Quorum,
+    /// The ledger that is compared.
     pub ledger: Arc<dyn Ledger>,
+    /// See [`Dependencies::ledger_endpoints`].
     pub ledger_endpoints: Vec<String>,
+    /// The stores, which hold the cluster maps that marks name.
     pub stores: StoreSet,
     ledger_id: OnceCell<LedgerId>,
     watermark_signers: WatermarkSigners,
 }
 
 impl LedgerMarks {
+    /// Returns a handle that signs marks with `receipt_key`. It makes no call.
     pub fn new(trust: Trust, receipt_key: SigningKey, dependencies: &Dependencies) -> Self {
         Self {
             trust,
@@ -166,11 +173,13 @@ impl LedgerMarks {
         result
     }
 
+    /// Whether one of `marks` has [`LedgerSummary::is_contested`] set.
     pub fn has_contested_mark(&self, marks: &HeldMarks) -> bool {
         (marks.values())
             .any(|held| matches!(self.open_mark(held), Ok(Some(marked)) if marked.is_contested))
     }
 
+    /// Returns the marks of a quorum of replicas.
     pub async fn fetch_marks(&self) -> Result<HeldMarks> {
         let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
         Ok(self.collect_marks(states.iter().map(|(index, state)| (*index, state))))
@@ -269,7 +278,7 @@ impl LedgerMarks {
         self.watermark_signers.complete_keys(used_keys)
     }
 
-    pub fn sign_mark(
+    pub(crate) fn sign_mark(
         &self,
         mut summary: LedgerSummary,
         used_keys: Vec<PublicKey>,
@@ -343,7 +352,7 @@ impl LedgerMarks {
 
     /// Fails unless the map of `head` names `ledger_id` and each of this process's endpoints. A file copy
     /// of etcd has the id of the original, and other endpoints.
-    pub fn check_ledger_in_map(
+    pub(crate) fn check_ledger_in_map(
         &self,
         ledger_id: &LedgerId,
         head: &Head,
@@ -408,11 +417,12 @@ impl LedgerMarks {
         (keys.get(1)).map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
     }
 
-    pub async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
+    pub(crate) async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
         let ledger_id = self.ledger_id.get_or_try_init(|| self.ledger.read_id());
         Ok(LedgerSummary::new(ledger_id.await?.clone(), head))
     }
 
+    /// Reads the head from the ledger, and fails if there is none.
     pub async fn read_head(&self) -> Result<Head> {
         Head::read_required(&*self.ledger, &self.trust.task).await
     }
@@ -443,7 +453,7 @@ async fn gather_quorum<T, F: Future<Output = Result<T>>>(
     Err(last_error.expect("a call failed, since fewer than a quorum succeeded"))
 }
 
-pub fn describe_replica_error(replica_index: u8) -> impl Fn(ReplicaError) -> QuorumError {
+pub(crate) fn describe_replica_error(replica_index: u8) -> impl Fn(ReplicaError) -> QuorumError {
     move |error| QuorumError::NoQuorum {
         failures: vec![(replica_index, error)],
     }

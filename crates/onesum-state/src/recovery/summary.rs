@@ -11,7 +11,7 @@ use crate::error::LedgerMismatch;
 use crate::ledger::{Head, Lineage};
 
 /// Only the keys that sign the watermarks of the unfinished rounds matter, and those are kept first.
-pub const MAX_EARLIER_KEY_COUNT: usize = onesum_protocol::DESCRIPTOR_LOOKAHEAD as usize;
+pub(crate) const MAX_EARLIER_KEY_COUNT: usize = onesum_protocol::DESCRIPTOR_LOOKAHEAD as usize;
 
 /// How many rounds after the open one can have a model. They are part of every head.
 pub const MAX_LEAD_ROUND_COUNT: u64 = 64;
@@ -19,8 +19,11 @@ pub const MAX_LEAD_ROUND_COUNT: u64 = 64;
 /// Which ledger the task uses, and the acknowledged writes that no watermark covers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LedgerSummary {
+    /// The id of the task's ledger.
     pub ledger_id: LedgerId,
+    /// That ledger's generation and revoke commands.
     pub lineage: Lineage,
+    /// The first round without an outcome.
     pub pending_round: RoundNumber,
     /// The models from `pending_round` on.
     pub models: BTreeMap<RoundNumber, ModelDigest>,
@@ -31,6 +34,7 @@ pub struct LedgerSummary {
     /// The keys that signed earlier marks. Watermarks under them count, also for a node
     /// whose trust file has retired one or has yet to list it.
     pub earlier_keys: Vec<PublicKey>,
+    /// The current cluster map.
     pub map: MarkedMap,
     /// The results of every earlier round may have been deleted.
     pub first_retained_round: Option<RoundNumber>,
@@ -44,7 +48,7 @@ impl Document for LedgerSummary {
 
 /// What a ledger lacks, and gets back from a mark without an operator.
 #[derive(Debug, Default)]
-pub struct LostRecords {
+pub(crate) struct LostRecords {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     pub halt: Option<Witness>,
     pub map: Option<MarkedMap>,
@@ -70,6 +74,7 @@ impl LostRecords {
 }
 
 impl LedgerSummary {
+    /// Summarizes `head` of the ledger `ledger_id`, uncontested and without earlier keys.
     pub fn new(ledger_id: LedgerId, head: &Head) -> Self {
         let models = head.models.range(head.pending_round()..);
         Self {
@@ -93,14 +98,14 @@ impl LedgerSummary {
     }
 
     /// Whether [`Self::find_lost_records`] finds no difference.
-    pub fn has_records_of(&self, marked: &Self, first_round: RoundNumber) -> bool {
+    pub(crate) fn has_records_of(&self, marked: &Self, first_round: RoundNumber) -> bool {
         (self.find_lost_records(marked, first_round)).is_ok_and(|lost| lost.is_empty())
     }
 
     /// Compares this summary of a ledger with an earlier one, `marked`. Returns what the ledger lacks: the halt,
     /// the map, the retention boundary, and the models from `first_round` on. The error is a difference that
     /// only an operator can resolve.
-    pub fn find_lost_records(
+    pub(crate) fn find_lost_records(
         &self,
         marked: &Self,
         first_round: RoundNumber,
@@ -149,13 +154,13 @@ impl LedgerSummary {
 
     /// Whether the ledger of `head`, which this summarizes, was migrated without a change of the stores
     /// that `marked` counts.
-    pub fn lacks_migrated_change(&self, marked: &Self, head: &Head) -> bool {
+    pub(crate) fn lacks_migrated_change(&self, marked: &Self, head: &Head) -> bool {
         marked.lineage.generation == self.lineage.generation
             && marked.map.has_change_missing_from(&head.map.value)
     }
 
     /// Returns the retention boundary of `marked`, if it is later than this one.
-    pub fn find_lost_boundary(&self, marked: &Self) -> Option<RoundNumber> {
+    pub(crate) fn find_lost_boundary(&self, marked: &Self) -> Option<RoundNumber> {
         (marked.first_retained_round).filter(|&round| Some(round) > self.first_retained_round)
     }
 

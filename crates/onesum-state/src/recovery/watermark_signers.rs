@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::summary::LedgerSummary;
 
 #[derive(Default)]
-pub struct WatermarkSigners {
+pub(crate) struct WatermarkSigners {
     /// The keys that releases before 0.4.0 used, which no ledger mark of theirs lists.
     unmarked_keys: Mutex<BTreeSet<PublicKey>>,
     /// The signers of each replica's watermarks at its last status, by replica index. Any may be forged.
@@ -19,7 +19,7 @@ pub struct WatermarkSigners {
 impl WatermarkSigners {
     /// An unmarked key needs the watermarks of two replicas, as any quorum has for an acknowledged one.
     /// States of this release add none, since a catch-up can spread a forgery.
-    pub fn observe_states<'a>(&self, states: impl Iterator<Item = (u8, &'a ReplicaState)>) {
+    pub(crate) fn observe_states<'a>(&self, states: impl Iterator<Item = (u8, &'a ReplicaState)>) {
         let mut seen_keys = BTreeSet::new();
         for (index, state) in states {
             let keys = BTreeSet::from_iter(state.watermarks.iter().map(|signed| signed.signer));
@@ -33,7 +33,7 @@ impl WatermarkSigners {
 
     /// Adds the unmarked keys to `used_keys`, and moves those that still sign a watermark to the front,
     /// so that a mark drops the others first.
-    pub fn complete_keys(&self, mut used_keys: Vec<PublicKey>) -> Vec<PublicKey> {
+    pub(crate) fn complete_keys(&self, mut used_keys: Vec<PublicKey>) -> Vec<PublicKey> {
         let mut unmarked_keys = self.unmarked_keys.lock().clone();
         unmarked_keys.retain(|key| !used_keys.contains(key));
         used_keys.extend(unmarked_keys);
