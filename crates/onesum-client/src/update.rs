@@ -45,10 +45,10 @@ impl UpdateHashes {
         hashes.into_iter().filter(|&hash| hash != Digest::default())
     }
 
-    /// Whether both updates hold the same training result, or evaluate the same model.
+    /// Whether `other`, a later update, holds the same training result or evaluates the same model.
     pub(crate) fn overlaps(self, other: Self) -> bool {
-        // A plain array may be the stored values of an evaluation.
-        let is_same_input = self.model_digest == other.model_digest
+        // A plain array may be the stored values of an evaluation. Only a new evaluation may repeat values by chance.
+        let is_same_input = (self.model_digest == other.model_digest || !other.is_evaluation)
             && self.update_hash == other.update_hash
             && self.update_hash != Digest::default();
         is_same_input

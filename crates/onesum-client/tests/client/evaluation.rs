@@ -104,6 +104,14 @@ fn a_model_is_evaluated_in_one_round_whatever_the_metrics() {
 }
 
 #[test]
+fn the_stored_values_of_an_evaluation_join_no_round_of_another_model() {
+    let phone = Phone::new();
+    let evaluation = phone.encode_update(1, 0.0, 0.15, 1);
+    phone.prepare_update(1, 1, &evaluation).unwrap();
+    assert_reused(phone.prepare_update(2, 2, &evaluation.values[..]), 1);
+}
+
+#[test]
 fn equal_tensors_join_no_round_of_another_model() {
     // The second change is rounded to zero.
     for change in [0.5, 1e-20] {
