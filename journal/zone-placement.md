@@ -39,3 +39,13 @@ archive all use it, so they cannot disagree. Where each store is its own zone, t
 Three property tests draw 500 layouts each, with 3 to 9 stores in 1 to 4 zones, of which some fail or hang. They require that a write succeeds
 exactly if the working stores can meet the requirement, and that repair spreads copies which were placed without zones. A fourth fails each zone
 of 100 layouts in turn, and compares the stores' behaviour with `assess_zone_losses`. All four fail if the requirement has one zone.
+
+## A change of the stores during a commit
+
+A checkpoint is written before its batch is appended, and a command can change the stores in between. The check after the append asked for one copy, so a receipt
+could rest on one store once the other holder was formatted. A late append of a dead node could also name a checkpoint that only a removed store had, which lost the round.
+
+| Option | Result |
+|---|---|
+| Check for two zones after the append | It costs a second request in each commit, and a dead node checks nothing |
+| **Make the append conditional on the map's version** | It costs one comparison in the transaction. The node writes the checkpoint again only after a change of the stores |

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use onesum_protocol::{DeviceId, Entry};
 use onesum_state::StateError;
-use onesum_state::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Revocations, RoundLog};
+use onesum_state::ledger::{
+    Batch, BatchStatus, Head, LedgerView, ProcessId, Revocations, RoundLog,
+};
 use onesum_state::retry::FailureLog;
-use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
@@ -37,7 +39,10 @@ impl Appender<'_> {
     ///
     /// A failed transaction may still apply, but only at the key that it named. So the same
     /// transaction is repeated until the log holds the batch, the round has closed, or the
-    /// fence of revocations has changed. After that, the entries are checked again.
+    /// fence of revocations or the cluster map has changed. After that, the entries are checked again.
+    ///
+    /// The condition on the map orders the append with each change of the stores: either `repair_checkpoint`
+    /// has seen the change, or the command that made it finds the checkpoint in the log.
     pub async fn append_batch<F: Future<Output = Result<()>>>(
         &self,
         log: &RoundLog,
@@ -51,7 +56,7 @@ impl Appender<'_> {
         let transaction = log.build_append(head.require_open_round_and_model(), batch);
         loop {
             let head = self.view.wait_for(|_| true).await;
-            let (version, fence) = (head.revocations_version, head.revocation_fence);
+            let version = head.revocations_version;
             match (self
                 .revocations
                 .find_revoked_devices(list_device_ids(batch), version))
@@ -74,7 +79,7 @@ impl Appender<'_> {
                             return Ok(Some(result));
                         }
                     }
-                    (self.try_append(log, batch_index, transaction.clone(), fence)).await
+                    (self.try_append(log, batch_index, transaction.clone(), &head)).await
                 };
                 match attempt.await {
                     Ok(Some(result)) => return Ok(result),
@@ -100,15 +105,16 @@ impl Appender<'_> {
         }
     }
 
-    /// Returns `None` if the batch is absent and the ledger no longer has `revocation_fence`.
+    /// Returns `None` if the batch is absent and the ledger no longer has the fence or the map of `checked_head`.
     async fn try_append(
         &self,
         log: &RoundLog,
         batch_index: u32,
         transaction: Transaction,
-        revocation_fence: Option<Version>,
+        checked_head: &Head,
     ) -> Result<Option<AppendResult>> {
-        let transaction = Revocations::require_fence(transaction, revocation_fence);
+        let transaction = checked_head.require_same_map(transaction);
+        let transaction = Revocations::require_fence(transaction, checked_head.revocation_fence);
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
         let status = self.ledger.commit(transaction).await?;
         let mut head = self.view.wait_for_commit(status).await?;
@@ -118,7 +124,8 @@ impl Appender<'_> {
         match self.find_result(log, batch_index) {
             Some(result) => Ok(Some(result)),
             None if head.open_round() > log.round() => Ok(Some(AppendResult::Closed)),
-            None if head.revocation_fence != revocation_fence => Ok(None),
+            None if head.revocation_fence != checked_head.revocation_fence => Ok(None),
+            None if head.map.version != checked_head.map.version => Ok(None),
             None => Err(StateError::LedgerRewound.into()),
         }
     }

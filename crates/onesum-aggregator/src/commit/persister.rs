@@ -80,7 +80,7 @@ impl Persister<'_> {
         }
         let repair_checkpoint = || async {
             match &sum {
-                Some(sum) => self.running_sum.repair_delayed_checkpoint(sum).await,
+                Some(sum) => self.running_sum.prepare_append(sum).await,
                 None => Ok(()),
             }
         };
@@ -193,8 +193,6 @@ impl Persister<'_> {
             (batch.accepted.drain(..).map(|upload| upload.pending.reply)).collect();
         self.metrics.committed_updates.inc_by(replies.len() as u64);
         (self.metrics.commit_seconds).observe(batch.started_at.elapsed().as_secs_f64());
-        // The removal of a store may have listed the checkpoints before this append. The view shows the
-        // append, so the stores have the map that preceded it.
         // This outlasts the round's deadline, because the result needs the checkpoint.
         while let Err(error) = self.running_sum.repair_checkpoint(&sum).await {
             self.appender.back_off("checkpoint", error).await?;

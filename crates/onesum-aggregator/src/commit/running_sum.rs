@@ -132,23 +132,29 @@ impl RunningSum {
     /// Writes `sum` again if a restore has removed it. A restore between its write and its append
     /// leaves no trace in the ledger, which would then name a checkpoint that no store has.
     pub async fn repair_checkpoint(&self, sum: &StoredSum) -> Result<()> {
-        let location = &sum.written.location;
-        if !self.store.has_copy(location).await? {
-            (self
-                .store
-                .put(&location.name.directory, sum.buffer.share_bytes()))
-            .await?;
+        if !self.store.has_copy(&sum.written.location).await? {
+            self.rewrite_checkpoint(sum).await?;
         }
         Ok(())
     }
 
-    /// Like [`Self::repair_checkpoint`], but only for a delayed commit. The check after the append
-    /// is lost if this process exits, which the restore that caused the delay makes likely.
-    pub async fn repair_delayed_checkpoint(&self, sum: &StoredSum) -> Result<()> {
+    /// Writes `sum` again if a command has changed the stores since its write. A delayed commit also gets
+    /// [`Self::repair_checkpoint`], since the check after the append is lost if this process exits, which
+    /// the restore that caused the delay makes likely.
+    pub async fn prepare_append(&self, sum: &StoredSum) -> Result<()> {
+        if !self.store.is_placement_current(&sum.written) {
+            return self.rewrite_checkpoint(sum).await;
+        }
         if sum.write_started_at.elapsed() < CHECKPOINT_RECHECK_DELAY {
             return Ok(());
         }
         self.repair_checkpoint(sum).await
+    }
+
+    async fn rewrite_checkpoint(&self, sum: &StoredSum) -> Result<()> {
+        let directory = &sum.written.location.name.directory;
+        self.store.put(directory, sum.buffer.share_bytes()).await?;
+        Ok(())
     }
 
     /// Makes `sum`, which the log now names, the committed sum, and returns the previous one.

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use onesum_admin::{LostResults, RepairMode, StoreChange};
 use onesum_protocol::RoundNumber;
 use onesum_state::blobs::locate_checkpoint;
 use onesum_state::ledger::RoundLog;
-use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::{Backend, StoreId};
 use onesum_testing::wait_until_async;
 
-use super::harness::{Cluster, crash};
+use super::harness::{Cluster, crash, is_append};
 use super::store_faults::count_step_failures;
 use super::volume_labels::{fetch_status, wait_for_unready_reason};
 
@@ -112,4 +113,62 @@ async fn maintenance_restores_the_second_zone_of_a_checkpoint() {
         count_checkpoint_zones(&cluster, &zones).await >= 2
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_waits_for_two_zones_if_a_holder_changes_before_the_append() {
+    for is_formatted in [true, false] {
+        let mut zones = ZONES;
+        let cluster = Cluster::with_zones(&zones, 3);
+        let node = cluster.start_node().await;
+        let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+        let append = node.faults.inject_once(Fault::BlockBefore, is_append);
+        let change_holder = async {
+            append.wait_until_triggered().await;
+            let mut holders = Vec::new();
+            for (index, store) in cluster.stores.iter().enumerate() {
+                if !store.list("checkpoints").await.unwrap().is_empty() {
+                    holders.push(index);
+                }
+            }
+            if is_formatted {
+                cluster.replace_disk(holders[1]).await;
+            } else {
+                zones[holders[1]] = zones[holders[0]];
+                let change = StoreChange {
+                    zone: Some(zones[holders[1]].parse().unwrap()),
+                    ..StoreChange::default()
+                };
+                let (ledger, id) = (cluster.verify_ledger().await, StoreId(holders[1] as u16));
+                ledger.set_store(id, change).await.unwrap();
+            }
+            append.release().await;
+        };
+        tokio::join!(cluster.upload_all(&node, &phones), change_holder);
+        crash(node).await;
+        let zone_count = count_checkpoint_zones(&cluster, &zones).await;
+        assert!(zone_count >= 2, "is_formatted: {is_formatted}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_append_of_a_dead_node_names_no_checkpoint_on_a_removed_store() {
+    let cluster = Cluster::with_zones(&["a"], 1);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let append = node.faults.inject_always(Fault::ApplyLate, is_append);
+    let _upload = node.spawn_upload(&late_phones[0]);
+    append.wait_until_triggered().await;
+    crash(node).await;
+
+    cluster.add_store("blobs/1", "b").await;
+    let ledger = cluster.verify_ledger().await;
+    let removal = ledger.remove_store(StoreId(0), LostResults::Refuse).await;
+    assert!(removal.unwrap().is_complete());
+    append.release().await;
+    let report = ledger.repair_stores(RepairMode::List).await.unwrap();
+    assert_eq!(report.unrecoverable, []);
+    cluster.close_round().await;
+    (cluster.assert_published(&cluster.start_node().await, &phones)).await;
 }

@@ -32,7 +32,12 @@ impl Head {
     /// Extends `transaction` to replace the map, and to fail if that has changed. It is for a ledger that
     /// may be outdated, and so records no boundary: this head's may follow from a superseded `retained_rounds`.
     pub fn put_map(&self, transaction: Transaction, map: &ClusterMap) -> Transaction {
-        (transaction.require_version(keys::MAP, self.map.version)).put(keys::MAP, map.encode())
+        (self.require_same_map(transaction)).put(keys::MAP, map.encode())
+    }
+
+    /// Extends `transaction` to fail if the map has changed.
+    pub fn require_same_map(&self, transaction: Transaction) -> Transaction {
+        transaction.require_version(keys::MAP, self.map.version)
     }
 
     /// Builds the transaction that replaces the task's current map, unless that or the pending round has

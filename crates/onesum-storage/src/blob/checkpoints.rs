@@ -17,8 +17,8 @@ use super::name::{name_content, parse_list_directory, validate_directory};
 use super::store_client::StoreClient;
 use super::store_list::StoreList;
 use super::{BlobError, BlobName, StoreSet};
-use crate::StoreId;
 use crate::placement::{CHECKPOINT_COPY_COUNT, Requirement, compute_rank};
+use crate::{ClusterMap, StoreId};
 
 /// Immutable blobs on two stores each, so that a store's share of the writes falls as stores are added.
 #[derive(Clone)]
@@ -53,6 +53,8 @@ pub struct WrittenCheckpoint {
     pub location: CheckpointLocation,
     /// The holders, and the stores whose write failed or was slow and may still leave a copy.
     target_ids: Vec<StoreId>,
+    /// The map under which it was placed.
+    map: Option<Arc<ClusterMap>>,
 }
 
 impl CheckpointStore {
@@ -99,7 +101,15 @@ impl CheckpointStore {
         Ok(WrittenCheckpoint {
             location: CheckpointLocation { name, holders },
             target_ids,
+            map: stores.map.clone(),
         })
+    }
+
+    /// Returns whether the applied map [keeps the stores](ClusterMap::keeps_stores_of) of the map under
+    /// which `checkpoint` was placed. Otherwise its copies may no longer satisfy a put.
+    pub fn is_placement_current(&self, checkpoint: &WrittenCheckpoint) -> bool {
+        (self.0.get_map().zip(checkpoint.map.as_ref()))
+            .is_none_or(|(current, earlier)| current.keeps_stores_of(earlier))
     }
 
     /// Returns the content, checked against its digest. See [`BlobStore::get`](super::BlobStore::get).
