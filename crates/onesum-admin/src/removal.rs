@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
-use onesum_state::blobs::{RESULTS, list_archive_directories, parse_round};
+use onesum_protocol::{Certificate, Document, Outcome, Statement};
+use onesum_state::blobs::{
+    OUTCOMES, RESULTS, list_archive_directories, list_result_names, parse_round,
+};
 use onesum_storage::{BlobStore, ClusterMap, RepairReport, StoreId, StoreOptions, StoreSet};
 
 use crate::error::{AdminError, Result};
@@ -82,32 +84,35 @@ impl VerifiedLedger<'_> {
         Ok(report)
     }
 
-    /// Fails if `blobs` lacks the certificate or the retained result of a finished round. Even a store
+    /// Fails if `blobs` lacks the certificate or a retained file of a finished round. Even a store
     /// `id` that answers does not show that they are lost, since it may run on a copy of its disk.
     async fn require_complete_archive(&self, blobs: &BlobStore, id: StoreId) -> Result<()> {
         let (task, head) = (self.get_task(), self.read_head().await?);
         let pending_round = head.pending_round();
-        // The ledger has the latest certificate.
-        let mut certified = BTreeSet::from_iter(task.count_back(pending_round, 1));
-        let mut stored = BTreeSet::new();
+        let mut names = BTreeSet::new();
         for directory in list_archive_directories(pending_round) {
-            let mut names = blobs.read_listing(&directory).await?.names;
-            // A published model is in a directory below that of its round.
-            names.retain(|name| directory != RESULTS || name.directory.matches('/').count() == 1);
-            let rounds = names.iter().filter_map(parse_round);
-            match directory == RESULTS {
-                true => stored.extend(rounds),
-                false => certified.extend(rounds),
+            names.extend(blobs.list(&directory).await?);
+        }
+        // The ledger has the latest certificate.
+        let last_outcome = head.last_certificate().map(|last| last.statement);
+        // Results may have expired during the listing.
+        let retention = self.read_head().await?.retention;
+        let (mut complete, mut outcomes) = (BTreeSet::new(), Vec::from_iter(last_outcome));
+        for name in (names.iter()).filter(|name| name.directory.starts_with(OUTCOMES)) {
+            match parse_round(name).filter(|&round| retention.is_expired(round)) {
+                Some(round) => drop(complete.insert(round)),
+                None => outcomes
+                    .push(Certificate::<Outcome>::from_bytes(&blobs.get(name).await?)?.statement),
             }
         }
-        // Results may have expired during the listing.
-        let head = self.read_head().await?;
-        let finished = (1..).map_while(|age| task.count_back(pending_round, age));
-        let is_incomplete = |round: &RoundNumber| {
-            !(certified.contains(round)
-                && (stored.contains(round) || head.retention.is_expired(*round)))
+        let has_files = |outcome: &&Outcome| {
+            outcome.belongs_to(task)
+                && (retention.is_expired(outcome.round())
+                    || list_result_names(outcome).all(|name| names.contains(&name)))
         };
-        (finished.filter(is_incomplete).min()).map_or(Ok(()), |round| {
+        complete.extend(outcomes.iter().filter(has_files).map(Outcome::round));
+        let finished = (1..).map_while(|age| task.count_back(pending_round, age));
+        (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {
             Err(AdminError::ResultsMissing { id, round })
         })
     }

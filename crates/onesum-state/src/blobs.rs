@@ -1,6 +1,6 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
-use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task};
+use onesum_protocol::{Digest, ModelDigest, Outcome, RoundNumber, Task, Verdict};
 use onesum_storage::{BlobName, CheckpointLocation, Holders};
 
 use crate::ledger::{Checkpoint, Head, ProcessId, RangeRecord};
@@ -73,6 +73,16 @@ pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
         directory: build_round_directory(RESULTS, round),
         digest: digest.0,
     }
+}
+
+/// Names the member list of `outcome`, and its sum if it is published.
+pub fn list_result_names(outcome: &Outcome) -> impl Iterator<Item = BlobName> {
+    let sum_digest = match outcome.verdict {
+        Verdict::Published { sum_digest, .. } => Some(sum_digest),
+        Verdict::Aborted { .. } => None,
+    };
+    ([outcome.list_digest].into_iter().chain(sum_digest))
+        .map(|digest| build_result_name(outcome.round(), digest))
 }
 
 /// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task, Verdict};
-use onesum_state::blobs::{OUTCOMES, RESULTS, build_result_name, parse_round};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task};
+use onesum_state::blobs::{OUTCOMES, RESULTS, list_result_names, parse_round};
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
 use super::manifest::{BackupManifest, SavedRetention};
@@ -99,12 +99,7 @@ impl Contents {
         let mut certified = BTreeSet::new();
         for outcome in self.list_outcomes(task) {
             let round = outcome.round();
-            let has_file = |digest| self.intact.contains(&build_result_name(round, digest));
-            let has_files = has_file(outcome.list_digest)
-                && match outcome.verdict {
-                    Verdict::Published { sum_digest, .. } => has_file(sum_digest),
-                    Verdict::Aborted { .. } => true,
-                };
+            let has_files = list_result_names(outcome).all(|name| self.intact.contains(&name));
             certified.insert(round);
             if !has_files && !retention.is_expired(round) {
                 incomplete.insert(round);

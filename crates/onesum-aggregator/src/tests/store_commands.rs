@@ -1,10 +1,12 @@
 //! The operator's commands, on stores that are silent or draining, and on an outdated ledger.
 
-use onesum_admin::{BackupManifest, RepairMode, ResultRetention};
-use onesum_protocol::RoundNumber;
+use onesum_admin::{AdminError, BackupManifest, LostResults, RepairMode, ResultRetention};
+use onesum_protocol::{RoundNumber, Verdict};
+use onesum_state::blobs::build_result_name;
 use onesum_state::ledger::keys;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_storage::{Backend, Ledger, StoreId, Transaction};
+use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, crash};
 
@@ -69,4 +71,62 @@ async fn a_backup_expires_nothing_by_a_setting_that_a_lost_map_has_raised() {
     let bytes = std::fs::read(directory.path().join("backup.bin")).unwrap();
     let manifest = BackupManifest::decode_file(&bytes).unwrap();
     assert_eq!(manifest.retention.first_retained_round, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unmounted_store_with_the_only_copy_of_one_file_of_a_round_is_not_removed() {
+    let cluster = Cluster::with_zones(&["a", "b", "c", "d"], 3);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    cluster.close_round().await;
+    let outcome = *cluster.assert_published(&node, &phones).await.outcome();
+    let Verdict::Published { sum_digest, .. } = outcome.verdict else {
+        panic!("the round has {:?}", outcome.verdict);
+    };
+    wait_until_async(
+        "the archive has both files and the certificate",
+        async || {
+            (
+                cluster.count_blobs("results/1").await,
+                cluster.count_blobs("outcomes").await,
+            ) == (6, 3)
+        },
+    )
+    .await;
+    crash(node).await;
+    cluster.stores[0].clear();
+
+    // The ledger has the certificate of the latest round, and only the stores have the earlier ones.
+    for digest in [sum_digest, outcome.list_digest] {
+        let name = build_result_name(RoundNumber::FIRST, digest);
+        let content = cluster.stores[1].get(&name).await.unwrap();
+        for store in &cluster.stores {
+            store.delete(&name).await.unwrap();
+        }
+        let ledger = cluster.verify_ledger().await;
+        let result = ledger.remove_store(StoreId(0), LostResults::Refuse).await;
+        assert!(
+            matches!(
+                result,
+                Err(AdminError::ResultsMissing {
+                    round: RoundNumber::FIRST,
+                    ..
+                })
+            ),
+            "{result:?}"
+        );
+        for store in &cluster.stores[1..3] {
+            store.put(&name, content.clone()).await.unwrap();
+        }
+        let (node, round) = (
+            cluster.start_node().await,
+            cluster.read_head().await.open_round(),
+        );
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+        crash(node).await;
+    }
+    let ledger = cluster.verify_ledger().await;
+    let report = ledger.remove_store(StoreId(0), LostResults::Refuse).await;
+    assert!(report.unwrap().is_complete());
 }
