@@ -3,6 +3,8 @@
 //! Invariant: no branch or address depends on the seed or the update, except through `y_digest`,
 //! `h` and the decision to restart, which are public.
 
+use std::ops::Range;
+
 use crate::buffer::Buffer;
 use crate::clipping::{ClippedUpdate, widen_values};
 use crate::constant_time::{declassify, declassify_choice};
@@ -182,8 +184,27 @@ pub(crate) fn pack_block(
     residues: &[u32],
     tiles: &mut [PackedTile],
 ) {
-    let stripes = residues[..layout.block_length].as_chunks().0;
-    for (stripe_index, tile) in stripes.iter().enumerate() {
+    pack_stripes(
+        layout,
+        block_index,
+        prime,
+        residues,
+        0..layout.stripe_count(),
+        tiles,
+    );
+}
+
+/// Like [`pack_block`], for only the tiles in `stripes`.
+pub(crate) fn pack_stripes(
+    layout: &Layout,
+    block_index: usize,
+    prime: Prime,
+    residues: &[u32],
+    stripes: Range<usize>,
+    tiles: &mut [PackedTile],
+) {
+    for stripe_index in stripes {
+        let tile = &residues.as_chunks().0[stripe_index];
         let packed = &mut tiles[layout.get_tile_index(stripe_index, prime, block_index)];
         dispatch!(|_simd| pack_tile(tile, packed));
     }

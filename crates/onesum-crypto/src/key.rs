@@ -10,6 +10,7 @@ use crate::shape::MAX_CLIENTS;
 
 /// The secret that one device shares with the enclave. Use it for one upload only.
 #[derive(ZeroizeOnDrop)]
+#[cfg_attr(feature = "testing", derive(Clone))]
 pub struct Seed(pub(crate) [u8; 32]);
 
 impl Seed {

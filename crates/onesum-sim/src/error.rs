@@ -53,7 +53,7 @@ pub enum SimulationError {
     Close { round: RoundNumber, reason: String },
     #[error("the run was interrupted")]
     Interrupted,
-    #[error("cannot allocate upload buffers: {0}; lower generator.max_buffer_bytes")]
+    #[error("cannot allocate an upload buffer: {0}")]
     Memory(io::Error),
     #[error("cannot start the worker threads: {0}")]
     Threads(rayon::ThreadPoolBuildError),

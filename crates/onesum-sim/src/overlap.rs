@@ -2,10 +2,17 @@
 
 use std::ops::Range;
 
-/// Returns the most intervals that contain one point.
-pub(crate) fn count_peak_overlap<T: Ord>(intervals: impl Iterator<Item = Range<T>>) -> usize {
+/// Returns the largest total weight of the intervals that contain one point.
+pub(crate) fn compute_peak_weight<T: Ord>(
+    intervals: impl Iterator<Item = (Range<T>, usize)>,
+) -> usize {
     let mut changes: Vec<_> = intervals
-        .flat_map(|interval| [(interval.start, 1), (interval.end, -1)])
+        .flat_map(|(interval, weight)| {
+            [
+                (interval.start, weight as isize),
+                (interval.end, -(weight as isize)),
+            ]
+        })
         .collect();
     changes.sort_unstable();
     let counts = changes.iter().scan(0_isize, |count, (_, change)| {
@@ -21,7 +28,8 @@ mod tests {
 
     #[test]
     fn adjacent_and_empty_intervals_do_not_overlap() {
-        assert_eq!(count_peak_overlap([0..2, 2..4, 1..3, 2..2].into_iter()), 2);
-        assert_eq!(count_peak_overlap(std::iter::empty::<Range<u8>>()), 0);
+        let intervals = [(0..2, 1), (2..4, 2), (1..3, 4), (2..2, 8)];
+        assert_eq!(compute_peak_weight(intervals.into_iter()), 6);
+        assert_eq!(compute_peak_weight(std::iter::empty::<(Range<u8>, _)>()), 0);
     }
 }

@@ -9,10 +9,15 @@ use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
-use crate::overlap::count_peak_overlap;
+use crate::overlap::compute_peak_weight;
 use crate::seed::derive_rng;
 use crate::update::UpdateId;
 use crate::{Scenario, Shard};
+
+/// A body is divided into one more window if that shortens each window's time on the link by this much.
+/// At full size, half of it would save a quarter of the memory, and double the regenerations.
+const MIN_WINDOW_GAIN: Duration = Duration::from_secs(10);
+const MAX_WINDOW_COUNT: u32 = 8;
 
 /// The tenth percentile of the standard normal distribution.
 const SLOWEST_DECILE_SCORE: f64 = -1.281_551_565_5;
@@ -280,8 +285,29 @@ impl PhonePlan {
     }
 }
 
-/// Returns the most complete bodies that `plans` hold at once if the server keeps up.
-pub(crate) fn estimate_peak_bodies(
+impl PhonePlan {
+    /// Whether its body is prepared from shared blocks, and so can be regenerated cheaply.
+    pub fn uses_shared_blocks(&self) -> bool {
+        self.update_id.is_combined
+            && self.behavior != Behavior::Unmodified
+            && self.behavior.to_upload_fault().is_none()
+    }
+
+    /// Returns the most bytes of its body that it holds at once, or `None` if it keeps all until its verdict.
+    pub fn compute_window_bytes(&self, upload_size: usize) -> Option<usize> {
+        let transfer_time = self.uplink.compute_transfer_time(upload_size);
+        let is_enough = |count: &u32| transfer_time / (count * (count + 1)) < MIN_WINDOW_GAIN;
+        let window_count = (1..MAX_WINDOW_COUNT)
+            .find(is_enough)
+            .unwrap_or(MAX_WINDOW_COUNT);
+        // The two requests of a duplicate would discard each other's window.
+        (self.uses_shared_blocks() && self.behavior != Behavior::SendsDuplicate)
+            .then(|| upload_size.div_ceil(window_count as usize))
+    }
+}
+
+/// Estimates the most memory that the bodies of `plans` take at once if the server keeps up.
+pub(crate) fn estimate_peak_body_bytes(
     plans: &[PhonePlan],
     upload_size: usize,
     window: Duration,
@@ -289,9 +315,15 @@ pub(crate) fn estimate_peak_bodies(
     /// A body is held from its preparation to its receipt.
     const OVERHEAD: Duration = Duration::from_secs(1);
     let plans = plans.iter().filter(|plan| plan.behavior.sends_last_byte());
-    count_peak_overlap(plans.map(|plan| {
+    compute_peak_weight(plans.map(|plan| {
         let start = plan.compute_start(window);
-        start..start + plan.uplink.compute_transfer_time(upload_size) + OVERHEAD
+        let end = start + plan.uplink.compute_transfer_time(upload_size) + OVERHEAD;
+        // A window empties as it is sent.
+        let window_bytes = plan.compute_window_bytes(upload_size);
+        (
+            start..end,
+            window_bytes.map_or(upload_size, |size| size / 2),
+        )
     }))
 }
 
@@ -430,8 +462,8 @@ mod tests {
     fn a_stampede_holds_every_body_at_once() {
         let plans = draw_plans("arrivals.stampede_share = 1\nlinks.sigma = 0");
         assert_eq!(
-            estimate_peak_bodies(&plans, UPLOAD_SIZE, WINDOW),
-            plans.len()
+            estimate_peak_body_bytes(&plans, UPLOAD_SIZE, WINDOW),
+            plans.len() * UPLOAD_SIZE
         );
     }
 }

@@ -4,13 +4,13 @@ use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use onesum_client::Client;
 use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{RoundNumber, SigningKey};
+use onesum_storage::BlobBuffer;
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::block_in_place;
@@ -23,8 +23,8 @@ use crate::faults::ReplyCorruptor;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
 use crate::observer::EventLog;
-use crate::phone::{BufferPool, Fleet};
-use crate::plan::{PhonePlan, estimate_peak_bodies};
+use crate::phone::{ChunkPool, Fleet};
+use crate::plan::{PhonePlan, estimate_peak_body_bytes};
 use crate::population::Population;
 use crate::report::{Generator, Report};
 use crate::resources::Monitor;
@@ -149,7 +149,9 @@ pub async fn run_scenario(
             .map(|name| format!("{name} exited during the run")),
     );
     report.complete();
-    if let Some(directory) = target.stop(!report.passed && !options.shutdown.is_cancelled()) {
+    if let Some(directory) =
+        target.stop(!report.failures.is_empty() && !options.shutdown.is_cancelled())
+    {
         report.notes.push(format!(
             "The cluster's logs are in {}.",
             directory.display()
@@ -179,22 +181,22 @@ async fn create_runner(
         }
     };
     let layout = *target.trust.task.layout();
-    let buffers = BufferPool::new(layout.upload_size(), scenario.generator.max_buffer_bytes);
+    let chunks = ChunkPool::new(layout.upload_size(), scenario.generator.max_buffer_bytes);
     let slot_count = fit_open_file_limit(scenario.generator.max_active_phones);
     let nice = scenario.generator.nice;
     let workers = Workers::start(count_cores(), nice).map_err(SimulationError::Threads)?;
 
     let warm_up = {
-        let (scenario, shard, buffers) = (scenario.clone(), options.shard, buffers.clone());
+        let (scenario, shard, chunks) = (scenario.clone(), options.shard, chunks.clone());
         move || {
-            let buffer_count =
-                estimate_buffer_count(&scenario, layout.upload_size(), shard, round_duration);
-            buffers
-                .preallocate(buffer_count.min(slot_count))
-                .map_err(SimulationError::Memory)
+            let upload_size = layout.upload_size();
+            let plans = PhonePlan::draw_shard(&scenario, upload_size, RoundNumber::FIRST, shard);
+            let byte_count = estimate_peak_body_bytes(&plans, upload_size, round_duration);
+            chunks.preallocate(byte_count.min(slot_count * upload_size));
         }
     };
-    workers.run(warm_up).await?;
+    workers.run(warm_up).await;
+    let placeholder = BlobBuffer::new(layout.upload_size()).map_err(SimulationError::Memory)?;
     let closer = (target.get_cluster())
         .filter(|_| scenario.cluster.close_rounds)
         .map(|cluster| RoundCloser {
@@ -206,15 +208,16 @@ async fn create_runner(
     let seed = scenario.seed;
     let block_values = UpdateSource { layout, seed }.generate_block_values();
     let fleet = Fleet {
-        shared_blocks: SharedBlocks::new(&layout, block_values),
+        shared_blocks: SharedBlocks::new(&layout, block_values).into(),
         population: Population::new(target.enrolment_key.clone(), seed),
         plain_sums: PlainSums::new(&scenario, layout),
         scenario,
         trust: target.trust.clone(),
         urls: target.urls.clone().into(),
         clock: Clock::start(),
-        workers,
-        buffers,
+        workers: workers.into(),
+        chunks,
+        placeholder: Arc::new(placeholder).share_bytes(),
         upload_slots: Semaphore::new(slot_count),
         download_slots: Semaphore::new(slot_count),
         download_count: AtomicU64::new(0),
@@ -231,16 +234,6 @@ async fn create_runner(
             .map_err(SimulationError::Threads)?,
         on_phone_submitted: options.on_phone_submitted.clone(),
     })
-}
-
-fn estimate_buffer_count(
-    scenario: &Scenario,
-    upload_size: usize,
-    shard: Shard,
-    round_duration: Duration,
-) -> usize {
-    let plans = PhonePlan::draw_shard(scenario, upload_size, RoundNumber::FIRST, shard);
-    estimate_peak_bodies(&plans, upload_size, round_duration)
 }
 
 fn create_trainer<'a>(runner: &'a RoundRunner, key: &'a SigningKey) -> Trainer<'a> {

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{Client, HttpTransport, read_key_file, read_trust_file};
-use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions, ProcessEntry, Role, layout};
+use onesum_cluster::{
+    Cluster, Deployment, Enroller, InitOptions, Link, ProcessEntry, Role,
+    create_deployment_with_routes, layout,
+};
 use onesum_protocol::{SigningKey, Trust};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -236,12 +239,24 @@ impl Target {
             (scenario.faults.concurrency > 0).then(Network::default),
             None,
         );
-        let cluster = Cluster::create_with_routes(&directory, program, options, |link| {
+        let mut route = |link: &Link| {
             let proxy = network.as_mut().map(|network| network.add_proxy(link));
             let address =
                 proxy.and_then(|proxy| proxy.map_err(|error| proxy_error = Some(error)).ok());
             address.unwrap_or(link.address)
-        })?;
+        };
+        let cluster = match settings.base_port {
+            None => Cluster::create_with_routes(&directory, program, options, route)?,
+            Some(base_port) => {
+                let options = InitOptions {
+                    base_port,
+                    enclave_binary: Some(program.with_file_name(layout::ENCLAVE_BINARY_FILE)),
+                    ..options
+                };
+                create_deployment_with_routes(&directory, &options, &mut route)?;
+                Cluster::open(&directory, program)?
+            }
+        };
         if let Some(error) = proxy_error {
             return Err(SimulationError::Proxy(error));
         }

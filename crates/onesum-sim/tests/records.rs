@@ -246,13 +246,39 @@ fn traffic_counts_resent_bytes_latency_and_lateness() {
         traffic.last_byte_to_receipt.compute_quantile_ms(1.0),
         Some(0.2)
     );
+    assert_eq!(traffic.on_time_slowest_decile.phone_count, 2);
+}
+
+#[test]
+fn a_phone_that_the_generator_made_late_counts_as_on_time_and_one_in_1000_limits_the_run() {
+    let (receipted, mut traffic) = (Case::new().record, Traffic::default());
+    let refused = PhoneRecord {
+        attempt_result: AttemptResult::Refused,
+        ..receipted.clone()
+    };
+    // The phone is due at 1,000 with its lag of 50.
+    for (record, deadline) in [
+        (&receipted, 960),
+        (&refused, 1_000),
+        (&refused, 949),
+        (&refused, 950),
+    ] {
+        assert!(!traffic.is_limited_by_generator());
+        traffic.add_phone(record, false, Timestamp(deadline));
+    }
+    let on_time = traffic.on_time;
     assert_eq!(
         (
-            traffic.on_time_slowest_decile.phone_count,
+            on_time.phone_count,
+            on_time.receipted_count,
             traffic.late_from_lag_count
         ),
-        (1, 1)
+        (3, 1, 1)
     );
+    while traffic.is_limited_by_generator() {
+        traffic.add_phone(&receipted, true, Timestamp(2_000));
+    }
+    assert_eq!(traffic.count_phones(), 1_001);
 }
 
 #[test]

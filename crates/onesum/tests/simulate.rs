@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use onesum_cluster::{Cluster, Deployment, InitOptions, RecoveryOptions};
+use onesum_cluster::{Cluster, Deployment, InitOptions, PortReservation, RecoveryOptions};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
@@ -250,6 +250,61 @@ async fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
         rounds
             .iter()
             .all(|round| round.abort_reason == Some(AbortReason::TooFewMembers))
+    );
+}
+
+#[tokio::test]
+async fn a_run_that_its_generator_limits_exits_with_code_5_and_counts_the_late_phones() {
+    let _permit = cores::reserve_cores().await;
+    let directory = create_directory();
+    // One upload at a time, of over a second each.
+    let scenario = r#"
+        phone_count = 100
+        expected_outcome = "aborted"
+        cluster = { dimension = 101, round_seconds = 10 }
+        arrivals = { stampede_share = 1.0, burst_seconds = 0.0 }
+        links = { median_uplink_mbit_s = 0.1, sigma = 0.0 }
+        downloads.member_share = 0.0
+        generator.max_active_phones = 1
+    "#;
+    fs::write(directory.path().join("slow.toml"), scenario).unwrap();
+    let run = start_simulate(directory.path(), "slow.toml --report report.json");
+    assert_exit_code(run, 5);
+    let report = read_report(directory.path());
+    assert!(report.is_limited_by_generator && !report.passed && report.failures.is_empty());
+    let summary = report.to_string();
+    assert!(summary.contains("LIMITED BY THE GENERATOR") && !summary.contains("PASSED"));
+    let traffic = report.overall.measures.traffic;
+    assert!(traffic.late_from_lag_count >= 80);
+    assert!(traffic.on_time.phone_count == 100 && traffic.on_time.share <= Some(0.2));
+}
+
+#[tokio::test]
+async fn regenerated_bodies_get_receipts_from_a_cluster_on_the_base_port() {
+    let _permit = cores::reserve_cores().await;
+    let (directory, ports) = (create_directory(), PortReservation::acquire().unwrap());
+    // A body of 0.6 MB takes over 20 s, so it has two windows.
+    let scenario = r#"
+        phone_count = 8
+        expected_outcome = "aborted"
+        cluster = { dimension = 62_000, round_seconds = 3600, close_rounds = true, directory = "cluster" }
+        arrivals = { stampede_share = 1.0, burst_seconds = 0.0 }
+        links = { median_uplink_mbit_s = 0.22, sigma = 0.0 }
+        retries.broken_connection_share = 0.5
+        downloads.member_share = 0.0
+        generator = { reuse_segments = true, unmodified_share = 0.0 }
+    "#;
+    fs::write(directory.path().join("slow.toml"), scenario).unwrap();
+    let base_port = ports.get_base_port();
+    let arguments = format!("slow.toml --report report.json --set cluster.base_port={base_port}");
+    assert_exit_code(start_simulate(directory.path(), &arguments), 0);
+    let report = read_report(directory.path());
+    assert!(report.task.upload_bytes > 2 * (256 << 10));
+    assert_eq!(report.rounds[0].member_count, 8);
+    let cluster = Cluster::open(&directory.path().join("cluster"), get_program().as_ref());
+    assert_eq!(
+        cluster.unwrap().get_aggregator_urls()[0].port(),
+        Some(base_port)
     );
 }
 

@@ -4,9 +4,11 @@
 //! distinct row once. Its key, mask, hash, commitment and proof are its own, and the servers do the
 //! same work as for any other upload. The values and the noise are public, so nothing is hidden.
 
+use std::ops::Range;
+
 use crate::buffer::Buffer;
 use crate::clipping::widen_values;
-use crate::device::{BodyWriter, pack_block};
+use crate::device::{BodyWriter, pack_block, pack_stripes};
 use crate::keystream::Keystream;
 use crate::message::{Encoder, Message, Segment};
 use crate::modular::Modulus;
@@ -15,8 +17,8 @@ use crate::projection::{Projection, project_update};
 use crate::prover::write_proof;
 use crate::ring::{DEGREE, Mask};
 use crate::simd::dispatch;
-use crate::tile::{TILE_LENGTH, Tile, add_tile};
-use crate::{KeySum, Layout, Restart, RoundParameters, Seed, UploadClaim};
+use crate::tile::{TILE_LENGTH, TILE_SIZE, Tile, add_tile};
+use crate::{Header, KeySum, Layout, Restart, RoundParameters, Seed, UploadClaim};
 
 /// One of the shared blocks, or its negation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,26 +105,20 @@ impl SharedBlocks {
     ) -> Result<UploadClaim, Restart> {
         let layout = &self.layout;
         assert_eq!(round.layout, *layout, "the round has another layout");
-        let own_blocks = choices.len()..layout.block_count;
         let key = KeySum::from_seed(&seed);
-        let own_noise = key.derive_noise(own_blocks.len() * layout.block_length);
+        let own_noise = self.derive_own_noise(&key, choices);
         let own_rows = Rows::new(layout, choices.len(), own_values, &own_noise);
 
         let mut writer = BodyWriter::new(round, id, body);
         let (mask, tiles) = (Mask::new(round, &key), writer.masked.as_chunks_mut().0);
+        let own_blocks = choices.len()..layout.block_count;
         let mut hasher = mask.mask_blocks(&own_rows, own_blocks, |block_index, prime, residues| {
             pack_block(layout, block_index, prime, residues, tiles)
         });
-        let mut residues = Buffer::new(DEGREE);
-        for &prime in layout.primes() {
-            for (block_index, &choice) in choices.iter().enumerate() {
-                mask.write_block(block_index, prime, &mut residues);
-                residues[layout.block_length..].fill(0);
-                self.add_block(choice, prime, residues.as_chunks_mut().0);
-                pack_block(layout, block_index, prime, &residues, tiles);
-                hasher.add_block(block_index, prime, &mut residues);
-            }
-        }
+        self.mask_choices(&mask, choices, |block_index, prime, residues| {
+            pack_block(layout, block_index, prime, residues, tiles);
+            hasher.add_block(block_index, prime, residues);
+        });
 
         let (masked_digest, matrix) = writer.derive_matrix();
         let projections = self.project_blocks(matrix, choices, &own_rows);
@@ -134,6 +130,63 @@ impl SharedBlocks {
             commitment: writer.write_hash(&hasher.finalize()),
             body_digest: writer.write_header(&seed, masked_digest),
         })
+    }
+
+    /// Returns the part of a body that [`Self::regenerate_range`] can write.
+    pub fn locate_masked(&self) -> Range<usize> {
+        Header::SIZE..Header::SIZE + self.layout.masked_size()
+    }
+
+    /// Repeats what [`Self::prepare_upload`] wrote to `body` in `range` and [`Self::locate_masked`], and
+    /// maybe more of the latter. However short `range` is, that costs one computation of the whole mask.
+    pub fn regenerate_range(
+        &self,
+        round: &RoundParameters,
+        seed: &Seed,
+        choices: &[BlockChoice],
+        own_values: &[i32],
+        range: Range<usize>,
+        body: &mut [u8],
+    ) {
+        let (layout, masked) = (&self.layout, self.locate_masked());
+        let key = KeySum::from_seed(seed);
+        let own_noise = self.derive_own_noise(&key, choices);
+        let own_rows = Rows::new(layout, choices.len(), own_values, &own_noise);
+
+        let stripe_size = layout.prime_count * layout.block_count * TILE_SIZE;
+        let [start, end] = [range.start, range.end]
+            .map(|offset| offset.clamp(masked.start, masked.end) - masked.start);
+        let stripes = start / stripe_size..end.div_ceil(stripe_size);
+        let (mask, tiles) = (Mask::new(round, &key), body[masked].as_chunks_mut().0);
+        let mut pack = |block_index, prime, residues: &[u32]| {
+            pack_stripes(layout, block_index, prime, residues, stripes.clone(), tiles)
+        };
+        mask.mask_blocks(&own_rows, choices.len()..layout.block_count, &mut pack);
+        self.mask_choices(&mask, choices, |block_index, prime, residues| {
+            pack(block_index, prime, residues)
+        });
+    }
+
+    fn derive_own_noise(&self, key: &KeySum, choices: &[BlockChoice]) -> Buffer<i8> {
+        key.derive_noise((self.layout.block_count - choices.len()) * self.layout.block_length)
+    }
+
+    /// Like [`Mask::mask_blocks`] for the blocks of `choices`, but hashes nothing.
+    fn mask_choices(
+        &self,
+        mask: &Mask,
+        choices: &[BlockChoice],
+        mut consume_block: impl FnMut(usize, Prime, &mut [u32]),
+    ) {
+        let mut residues = Buffer::new(DEGREE);
+        for &prime in self.layout.primes() {
+            for (block_index, &choice) in choices.iter().enumerate() {
+                mask.write_block(block_index, prime, &mut residues);
+                residues[self.layout.block_length..].fill(0);
+                self.add_block(choice, prime, residues.as_chunks_mut().0);
+                consume_block(block_index, prime, &mut residues);
+            }
+        }
     }
 
     fn add_block(&self, choice: BlockChoice, prime: Prime, sums: &mut [Tile]) {

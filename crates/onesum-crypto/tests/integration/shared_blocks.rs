@@ -32,7 +32,29 @@ fn uploads_of_shared_blocks_pass_validation_and_add_up() {
             }
             let own_values = &update[choice_count * block_length..];
             let upload = round.prepare_with(&update, |parameters, id, seed, _, body| {
-                blocks.prepare_upload(parameters, id, seed, &choices, own_values, body)
+                let claim = blocks.prepare_upload(
+                    parameters,
+                    id,
+                    seed.clone(),
+                    &choices,
+                    own_values,
+                    body,
+                )?;
+                let masked = blocks.locate_masked();
+                for range in [0..body.len(), 200..201, masked.end / 3..masked.end / 2] {
+                    let mut copy = vec![0; body.len()];
+                    blocks.regenerate_range(
+                        parameters,
+                        &seed,
+                        &choices,
+                        own_values,
+                        range.clone(),
+                        &mut copy,
+                    );
+                    let range = range.start.max(masked.start)..range.end.min(masked.end);
+                    assert!(copy[range.clone()] == body[range]);
+                }
+                Ok(claim)
             });
             uploads.push(round.stage_upload(upload).unwrap());
             (expected.iter_mut().zip(update)).for_each(|(sum, value)| *sum += i64::from(value));

@@ -68,7 +68,7 @@ pub struct PhoneRecord {
     pub model_digest: ModelDigest,
     /// Whether the phone's uplink is among the slowest tenth.
     pub is_in_slowest_decile: bool,
-    /// The time that the phone waited for the generator: for its timer, a slot, memory and a core.
+    /// The time that the phone waited for the generator: for its timers, a slot, memory and a core.
     pub lag_us: u64,
     /// When its upload would end at a server that never made it wait.
     pub due: Timestamp,

@@ -1,89 +1,95 @@
-//! A bounded pool of upload bodies. Reuse avoids a page fault for every 4 KiB of every upload.
+//! The memory for upload bodies, in chunks. Reuse avoids a page fault for every 4 KiB of every upload.
 
-use std::io;
 use std::sync::Arc;
 
-use onesum_storage::BlobBuffer;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The smallest page size, and so the stride that touches every page.
-const PAGE_BYTES: usize = 4096;
+/// A few of a link's writes.
+const MAX_CHUNK_BYTES: usize = 256 << 10;
 
-/// Buffers of one size, created on demand up to a budget.
-pub(crate) struct BufferPool {
-    buffer_bytes: usize,
-    idle_buffers: Mutex<Vec<BlobBuffer>>,
+/// Chunks of one size, and a budget for them.
+pub(crate) struct ChunkPool {
+    chunk_bytes: usize,
+    capacity: usize,
+    idle_chunks: Mutex<Vec<Vec<u8>>>,
     permits: Arc<Semaphore>,
 }
 
-/// A buffer with arbitrary contents, which returns to its pool on drop.
-pub(crate) struct Buffer {
-    memory: Option<BlobBuffer>,
-    pool: Arc<BufferPool>,
-    _permit: OwnedSemaphorePermit,
+/// Returns to its pool on drop.
+struct Chunk {
+    memory: Vec<u8>,
+    pool: Arc<ChunkPool>,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
-impl BufferPool {
-    /// Creates a pool that holds at most `max_bytes`, or one buffer if that is larger.
-    pub fn new(buffer_bytes: usize, max_bytes: u64) -> Arc<Self> {
-        let capacity = (max_bytes / buffer_bytes.next_multiple_of(PAGE_BYTES) as u64).max(1);
+impl ChunkPool {
+    /// Creates a pool for bodies of `upload_size` bytes, with a budget of `max_bytes`.
+    pub fn new(upload_size: usize, max_bytes: u64) -> Arc<Self> {
+        let chunk_bytes = upload_size.min(MAX_CHUNK_BYTES);
+        let capacity = (max_bytes / chunk_bytes as u64).clamp(1, u32::MAX.into()) as usize;
         Arc::new(Self {
-            buffer_bytes,
-            idle_buffers: Mutex::default(),
-            permits: Arc::new(Semaphore::new(capacity as usize)),
+            chunk_bytes,
+            capacity,
+            idle_chunks: Mutex::default(),
+            permits: Arc::new(Semaphore::new(capacity)),
         })
     }
 
-    /// Creates and touches up to `buffer_count` buffers in an unused pool, on the current rayon pool.
-    pub fn preallocate(&self, buffer_count: usize) -> io::Result<()> {
-        (0..buffer_count.min(self.permits.available_permits()))
-            .into_par_iter()
-            .try_for_each(|_| {
-                let mut memory = BlobBuffer::new(self.buffer_bytes)?;
-                memory
-                    .iter_mut()
-                    .step_by(PAGE_BYTES)
-                    .for_each(|byte| *byte = 1);
-                self.idle_buffers.lock().push(memory);
-                Ok(())
-            })
+    pub fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
     }
 
-    /// Waits until the budget allows another buffer.
-    pub async fn acquire(self: &Arc<Self>) -> io::Result<Buffer> {
-        let permit = self
-            .permits
-            .clone()
-            .acquire_owned()
-            .await
-            .expect("the semaphore is never closed");
-        let idle_buffer = self.idle_buffers.lock().pop();
-        let memory = idle_buffer.map_or_else(|| BlobBuffer::new(self.buffer_bytes), Ok)?;
-        Ok(Buffer {
-            memory: Some(memory),
+    /// Creates and touches chunks for `byte_count` bytes, up to the budget, on the current rayon pool.
+    pub fn preallocate(&self, byte_count: usize) {
+        let chunks = (0..self.count_chunks(byte_count)).into_par_iter();
+        *self.idle_chunks.lock() = chunks.map(|_| vec![1; self.chunk_bytes]).collect();
+    }
+
+    /// Waits until the budget has room for `byte_count` bytes, or is unused if it is smaller.
+    pub async fn reserve(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        let permits = self.permits.clone();
+        let permit = permits.acquire_many_owned(self.count_chunks(byte_count) as u32);
+        permit.await.expect("the semaphore is never closed")
+    }
+
+    /// Copies at most [`Self::chunk_bytes`] `bytes` to a chunk, which takes its share of the budget from
+    /// `reservation`. Without one it may exceed the budget, since an upload in progress must not wait
+    /// for phones that wait for the server.
+    pub fn copy_chunk(
+        self: &Arc<Self>,
+        bytes: &[u8],
+        reservation: Option<&mut OwnedSemaphorePermit>,
+    ) -> Bytes {
+        let permit = (reservation.and_then(|reservation| reservation.split(1)))
+            .or_else(|| self.permits.clone().try_acquire_owned().ok());
+        let idle_chunk = self.idle_chunks.lock().pop();
+        let mut memory = idle_chunk.unwrap_or_else(|| Vec::with_capacity(self.chunk_bytes));
+        bytes.clone_into(&mut memory);
+        Bytes::from_owner(Chunk {
+            memory,
             pool: self.clone(),
             _permit: permit,
         })
     }
+
+    fn count_chunks(&self, byte_count: usize) -> usize {
+        byte_count.div_ceil(self.chunk_bytes).min(self.capacity)
+    }
 }
 
-impl AsRef<[u8]> for Buffer {
+impl AsRef<[u8]> for Chunk {
     fn as_ref(&self) -> &[u8] {
-        self.memory.as_deref().unwrap_or_default()
+        &self.memory
     }
 }
 
-impl AsMut<[u8]> for Buffer {
-    fn as_mut(&mut self) -> &mut [u8] {
-        self.memory.as_deref_mut().unwrap_or_default()
-    }
-}
-
-impl Drop for Buffer {
+impl Drop for Chunk {
     fn drop(&mut self) {
-        self.pool.idle_buffers.lock().extend(self.memory.take());
+        let memory = std::mem::take(&mut self.memory);
+        self.pool.idle_chunks.lock().push(memory);
     }
 }
 
@@ -95,11 +101,12 @@ mod tests {
 
     #[tokio::test]
     async fn an_exhausted_pool_waits_and_then_reuses_memory() {
-        let pool = BufferPool::new(100, 2 * PAGE_BYTES as u64);
-        let (mut first, _second) = (pool.acquire().await.unwrap(), pool.acquire().await.unwrap());
-        assert!(pool.acquire().now_or_never().is_none());
-        first.as_mut().fill(7);
+        let pool = ChunkPool::new(100, 200);
+        let first = pool.copy_chunk(&[7; 100], Some(&mut pool.reserve(100).await));
+        let (address, _second) = (first.as_ptr(), pool.copy_chunk(&[7; 100], None));
+        assert!(pool.reserve(1).now_or_never().is_none());
         drop(first);
-        assert_eq!(pool.acquire().await.unwrap().as_ref(), [7; 100]);
+        let chunk = pool.copy_chunk(&[8; 3], Some(&mut pool.reserve(1).await));
+        assert_eq!((chunk.as_ptr(), &chunk[..]), (address, &[8; 3][..]));
     }
 }

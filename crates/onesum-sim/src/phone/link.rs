@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::body::Body;
 use super::recorder::{Recorder, read_offset};
 use crate::plan::{Fault, FaultKind, Speed};
 
@@ -41,10 +42,34 @@ pub(super) struct Shape {
     pub write_bytes: usize,
 }
 
+/// The time that a phone's transfers have lost to the generator.
+#[derive(Clone, Default)]
+pub(super) struct TransferLag(Arc<Mutex<Duration>>);
+
+impl TransferLag {
+    /// Adds the part of `delay` that the link does not make up for.
+    pub fn record_delay(&self, delay: Duration) {
+        *self.0.lock() += delay.saturating_sub(MAX_CATCH_UP);
+    }
+
+    pub fn get_total(&self) -> Duration {
+        *self.0.lock()
+    }
+}
+
+/// What all links of one phone share.
+#[derive(Clone, Default)]
+pub(super) struct Sender {
+    /// It replaces the bytes of each upload. The phone frees it once it has its verdict or drops out.
+    pub body: Arc<OnceLock<Weak<Body>>>,
+    pub lag: TransferLag,
+}
+
 pub(super) struct Link {
     http: Arc<dyn Transport>,
     recorder: Arc<Recorder>,
     shape: Shape,
+    sender: Sender,
     /// The faults still to come, by ascending offset.
     faults: Mutex<VecDeque<Fault>>,
     dropped_out: CancellationToken,
@@ -57,12 +82,14 @@ impl Link {
         http: Arc<dyn Transport>,
         recorder: Arc<Recorder>,
         shape: Shape,
+        sender: Sender,
         faults: &[Fault],
     ) -> Self {
         Self {
             http,
             recorder,
             shape,
+            sender,
             faults: Mutex::new(faults.iter().copied().collect()),
             dropped_out: CancellationToken::new(),
             silent_request: Mutex::default(),
@@ -85,15 +112,18 @@ impl Link {
 
     async fn send_upload(&self, request: Request<BodyStream>) -> SendResult {
         let fault = self.faults.lock().front().copied();
-        let byte_limit = fault.map_or(usize::MAX, |fault| {
-            fault.offset.saturating_sub(read_offset(&request))
-        });
+        let (offset, lag) = (read_offset(&request), &self.sender.lag);
+        let byte_limit = fault.map_or(usize::MAX, |fault| fault.offset.saturating_sub(offset));
         let reached_fault = CancellationToken::new();
-        let request = request.map(|body| {
+        let request = request.map(|mut body| {
+            if let Some(source) = self.sender.body.get().and_then(Weak::upgrade) {
+                body = source.fill_stream(body, offset, lag.clone());
+            }
             let writes = pace_stream(
                 split_chunks(body, self.shape.write_bytes),
                 self.shape.uplink,
                 1,
+                lag.clone(),
             );
             Some(truncate_stream(writes, byte_limit, reached_fault.clone()))
         });
@@ -149,10 +179,14 @@ impl Transport for Link {
                     .clone()
                     .send(self.http.clone(), Request::from_parts(head, None))
                     .await?;
-                Ok(
-                    response
-                        .map(|body| pace_stream(body, self.shape.downlink, DOWNLOAD_STEP_BYTES)),
-                )
+                Ok(response.map(|body| {
+                    pace_stream(
+                        body,
+                        self.shape.downlink,
+                        DOWNLOAD_STEP_BYTES,
+                        self.sender.lag.clone(),
+                    )
+                }))
             }
         }
     }
@@ -173,7 +207,7 @@ fn split_chunks(body: BodyStream, max_bytes: usize) -> BodyStream {
 ///
 /// A late timer does not slow the link down. A long pause is not made up for, since that would
 /// hide it from the excess wait.
-fn pace_stream(body: BodyStream, speed: Speed, step_bytes: usize) -> BodyStream {
+fn pace_stream(body: BodyStream, speed: Speed, step_bytes: usize, lag: TransferLag) -> BodyStream {
     let (mut last_due, mut byte_count) = (None, 0);
     let delay_chunk = move |chunk: Bytes| {
         let now = Instant::now();
@@ -184,9 +218,11 @@ fn pace_stream(body: BodyStream, speed: Speed, step_bytes: usize) -> BodyStream 
         last_due = Some(due);
         byte_count += chunk.len();
         let ends_step = byte_count % step_bytes < chunk.len();
+        let lag = lag.clone();
         async move {
             if ends_step && due > Instant::now() + MIN_SLEEP {
                 sleep_until(due).await;
+                lag.record_delay(due.elapsed());
             }
             Ok(chunk)
         }
@@ -269,7 +305,13 @@ mod tests {
         for kind in [FaultKind::DropOut, FaultKind::GoSilent] {
             for cancellation_ms in 0..50 {
                 let faults = [Fault { offset: 40, kind }];
-                let link = Link::new(server.clone(), recorder.clone(), shape, &faults);
+                let link = Link::new(
+                    server.clone(),
+                    recorder.clone(),
+                    shape,
+                    Sender::default(),
+                    &faults,
+                );
                 for timeout_ms in [cancellation_ms, 1_000] {
                     let request = Request::put(format!("{url}{TASKS_PATH}"));
                     let sending = link.send(request.body(Some(build_stream(&[100]))).unwrap());
@@ -298,6 +340,7 @@ mod tests {
                 bytes_per_second: 100.0,
             },
             1,
+            TransferLag::default(),
         );
         let writes: Vec<_> = writes
             .map(|chunk| (chunk.unwrap().len(), start.elapsed().as_millis()))
@@ -311,12 +354,20 @@ mod tests {
         let speed = Speed {
             bytes_per_second: 100.0,
         };
-        let mut writes = pace_stream(build_stream(&[100, 100]), speed, 1);
+        let lag = TransferLag::default();
+        let mut writes = pace_stream(build_stream(&[100, 100, 100]), speed, 1, lag.clone());
         writes.next().await;
         sleep(Duration::from_secs(5)).await;
         let start = Instant::now();
         writes.next().await;
         assert_eq!(start.elapsed() + MAX_CATCH_UP, Duration::from_secs(1));
+
+        // That pause was the reader's. A late timer is the generator's.
+        assert_eq!(lag.get_total(), Duration::ZERO);
+        assert!(writes.next().now_or_never().is_none());
+        tokio::time::advance(Duration::from_secs(3)).await;
+        writes.next().await;
+        assert_eq!(lag.get_total() + MAX_CATCH_UP, Duration::from_secs(2));
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 //!
 //! A phone never fails the run by itself. Whatever happens ends up in its [`PhoneRecord`].
 
+mod body;
 mod buffer;
 mod digest;
 mod download;
@@ -15,6 +16,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use onesum_client::{Client, ClientError, ClientOptions, HttpTransport};
 use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
@@ -25,9 +27,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use url::Url;
 
-pub(crate) use self::buffer::BufferPool;
+pub(crate) use self::buffer::ChunkPool;
 pub(crate) use self::digest::KnownDocument;
-use self::link::{Link, Shape};
+use self::link::{Link, Sender, Shape};
 pub use self::recorder::Recorder;
 pub(crate) use self::recorder::{build_task_url, collect_body};
 use crate::Scenario;
@@ -47,9 +49,11 @@ pub(crate) struct Fleet {
     pub clock: Clock,
     pub population: Population,
     pub plain_sums: PlainSums,
-    pub shared_blocks: SharedBlocks,
-    pub workers: Workers,
-    pub buffers: Arc<BufferPool>,
+    pub shared_blocks: Arc<SharedBlocks>,
+    pub workers: Arc<Workers>,
+    pub chunks: Arc<ChunkPool>,
+    /// As many zeros as a body has bytes, which are not resident.
+    pub placeholder: Bytes,
     pub upload_slots: Semaphore,
     pub download_slots: Semaphore,
     /// The downloads that have succeeded so far.
@@ -91,6 +95,7 @@ pub(crate) async fn run_phone(
         cohort: cohort.clone(),
         plan,
         recorder,
+        sender: Sender::default(),
     };
 
     // Boxing keeps a phone small while it waits for the result.
@@ -116,6 +121,7 @@ pub(crate) async fn run_phone(
             start + attempt.lag + phone.plan.estimate_upload_time(phone.get_upload_size()),
         ),
         own_time_us: (attempt.prepare_time
+            + attempt.transfer_lag
             + phone
                 .plan
                 .uplink
@@ -133,6 +139,7 @@ struct Phone {
     cohort: Arc<Cohort>,
     plan: PhonePlan,
     recorder: Arc<Recorder>,
+    sender: Sender,
 }
 
 impl Phone {
@@ -159,6 +166,7 @@ impl Phone {
             Arc::new(http),
             self.recorder.clone(),
             shape,
+            self.sender.clone(),
             faults,
         ));
         let mut urls = urls.to_vec();

@@ -1,5 +1,6 @@
 //! A phone's attempt to join its round, according to its [`Behavior`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{Client, ClientError, PreparedUpload};
@@ -9,7 +10,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Phone;
-use super::prepare::{BodyMemory, Preparer};
+use super::body::BodyMemory;
+use super::prepare::{Memory, Prepared, Preparer};
 use crate::Behavior;
 use crate::history::AttemptResult;
 use crate::update::UpdateSource;
@@ -26,6 +28,8 @@ pub(super) struct Attempt {
     pub lag: Duration,
     /// The elapsed time of the preparation, with its lag.
     pub prepare_time: Duration,
+    /// The part of `lag` that arose during its requests.
+    pub transfer_lag: Duration,
     pub entry_digest: Option<Digest>,
     pub prepare_cpu_time: Option<Duration>,
     pub receipt: Option<Receipt>,
@@ -43,6 +47,7 @@ impl Phone {
         let mut attempt = Attempt {
             lag: start.elapsed(),
             prepare_time: Duration::ZERO,
+            transfer_lag: Duration::ZERO,
             entry_digest: None,
             prepare_cpu_time: None,
             receipt: None,
@@ -62,6 +67,8 @@ impl Phone {
             () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
         attempt.result = result.unwrap_or_else(|error| AttemptResult::from(&*error));
+        attempt.transfer_lag = self.sender.lag.get_total();
+        attempt.lag += attempt.transfer_lag;
         attempt
     }
 
@@ -87,10 +94,13 @@ impl Phone {
             return Ok(AttemptResult::DroppedOut);
         }
         let round = round.with_model(self.derive_model());
-        let upload = match self.prepare_upload(round, attempt).await {
-            Ok(upload) => upload,
+        let Prepared { upload, body, .. } = match self.prepare_upload(round, attempt).await {
+            Ok(prepared) => prepared,
             Err(attempt_result) => return Ok(attempt_result),
         };
+        if let Some(body) = &body {
+            self.sender.body.get_or_init(|| Arc::downgrade(body));
+        }
 
         if self.plan.behavior.is_misbehaving() {
             drop((client, link));
@@ -103,7 +113,7 @@ impl Phone {
             () = link.wait_for_dropout() => None,
         };
         let Some(receipt) = receipt else {
-            drop((upload, activity));
+            drop((upload, body, activity));
             tokio::select! {
                 () = link.hold_silent_connection() => {}
                 _ = self.cohort.published_at.wait() => {}
@@ -131,17 +141,11 @@ impl Phone {
         &self,
         round: Round,
         attempt: &mut Attempt,
-    ) -> Result<PreparedUpload, AttemptResult> {
+    ) -> Result<Prepared, AttemptResult> {
         let start = Instant::now();
         let fleet = &self.cohort.fleet;
         let preparing = async {
-            let memory = match self.plan.behavior.sends_last_byte() {
-                true => fleet.buffers.acquire().await.map(BodyMemory::Pooled),
-                false => BlobBuffer::new(self.get_upload_size()).map(BodyMemory::Sparse),
-            };
-            let memory = memory.map_err(|error| {
-                AttemptResult::Failed(format!("cannot allocate its buffer: {error}"))
-            })?;
+            let memory = self.reserve_memory().await?;
             let (shared, plan) = (fleet.clone(), self.plan.clone());
             let prepare = move || {
                 let preparer = Preparer {
@@ -151,9 +155,9 @@ impl Phone {
                     },
                     round,
                     device: shared.population.derive_device(plan.phone_index),
-                    behavior: plan.behavior,
-                    update_id: plan.update_id,
-                    shared_blocks: &shared.shared_blocks,
+                    plan,
+                    shared_blocks: shared.shared_blocks.clone(),
+                    placeholder: shared.placeholder.clone(),
                 };
                 preparer.prepare_body(memory)
             };
@@ -177,7 +181,25 @@ impl Phone {
         let (prepared, _) = result?;
         attempt.entry_digest = Some(prepared.upload.ticket.entry.digest());
         attempt.prepare_cpu_time = prepared.client_cpu_time;
-        Ok(prepared.upload)
+        Ok(prepared)
+    }
+
+    async fn reserve_memory(&self) -> Result<Memory, AttemptResult> {
+        let (fleet, upload_size) = (&self.cohort.fleet, self.get_upload_size());
+        if !self.plan.behavior.sends_last_byte() {
+            return (BlobBuffer::new(upload_size).map(Memory::Sparse)).map_err(|error| {
+                AttemptResult::Failed(format!("cannot allocate its buffer: {error}"))
+            });
+        }
+        let window_bytes = self.plan.compute_window_bytes(upload_size);
+        let memory = BodyMemory::new(
+            fleet.chunks.clone(),
+            fleet.workers.clone(),
+            upload_size,
+            window_bytes,
+        );
+        let reservation = memory.reserve_window().await;
+        Ok(Memory::Pooled(memory, reservation))
     }
 
     async fn upload_once(

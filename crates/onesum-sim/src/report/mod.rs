@@ -34,8 +34,11 @@ pub const REPORT_VERSION: u32 = 1;
 pub struct Report {
     /// See [`REPORT_VERSION`].
     pub version: u32,
-    /// Whether `failures` is empty.
+    /// Whether `failures` is empty and the generator did not limit the run.
     pub passed: bool,
+    /// Whether 0.1% or more of some round's phones were late because of the generator.
+    #[serde(default)]
+    pub is_limited_by_generator: bool,
     /// Every reason why the run failed.
     pub failures: Vec<String>,
     /// The generator's shortcuts and the limits of the measurement.
@@ -198,6 +201,7 @@ impl Report {
         Self {
             version: REPORT_VERSION,
             passed: false,
+            is_limited_by_generator: false,
             failures: Vec::new(),
             notes,
             scenario,
@@ -244,7 +248,9 @@ impl Report {
                 self.failures.push(failure);
             }
         }
-        self.passed = self.failures.is_empty();
+        self.is_limited_by_generator =
+            (self.rounds.iter()).any(|round| round.measures.traffic.is_limited_by_generator());
+        self.passed = self.failures.is_empty() && !self.is_limited_by_generator;
     }
 
     /// Whether the run failed, and only because rounds were aborted.
@@ -254,7 +260,7 @@ impl Report {
             .iter()
             .filter(|round| round.outcome == OutcomeKind::Aborted)
             .count();
-        !self.passed
+        !self.failures.is_empty()
             && self.scenario.expected_outcome == OutcomeKind::Published
             && abort_count == self.failures.len()
     }

@@ -227,7 +227,20 @@ fn write_memory(
 }
 
 fn write_verdict(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
-    if !report.passed {
+    if report.is_limited_by_generator {
+        let traffic = &report.overall.measures.traffic;
+        write!(
+            output,
+            "LIMITED BY THE GENERATOR: its lag made {} of {} phones miss their round, so the figures are not the service's.\n\
+             Give the generator more cores, or raise generator.max_buffer_bytes or generator.max_active_phones.\n",
+            traffic.late_from_lag_count,
+            traffic.count_phones()
+        )?;
+        if report.failures.is_empty() {
+            return write!(output, "No check of the service failed.");
+        }
+    }
+    if !report.failures.is_empty() {
         write!(output, "FAILED")?;
         report
             .failures

@@ -13,6 +13,9 @@ use super::cost::compute_ratio;
 use crate::Behavior;
 use crate::history::{AttemptResult, PhoneRecord, Reply, Request, Timestamp};
 
+/// The generator has limited a run if it made one in this many phones late.
+const LATE_PHONE_DIVISOR: u64 = 1_000;
+
 /// Counts and distributions over phones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, AddAssign)]
 pub struct Traffic {
@@ -30,11 +33,12 @@ pub struct Traffic {
     pub member_count: u64,
     /// The members that vanished without seeing a receipt.
     pub vanished_member_count: u64,
-    /// The honest phones that did not drop out and whose upload was due before the deadline.
+    /// The honest phones that did not drop out and whose upload was due before the deadline, apart
+    /// from the generator's lag.
     pub on_time: ReceiptShare,
     /// Those of them with an uplink in the slowest tenth.
     pub on_time_slowest_decile: ReceiptShare,
-    /// The phones that would have been on time without the generator's lag.
+    /// The phones of `on_time` that have no receipt, and that the generator's lag made late.
     pub late_from_lag_count: u64,
     /// Every request.
     pub request_count: u64,
@@ -172,6 +176,16 @@ impl Traffic {
         }
     }
 
+    /// Whether so many phones were late because of the generator that the figures are not the service's.
+    pub fn is_limited_by_generator(&self) -> bool {
+        self.late_from_lag_count * LATE_PHONE_DIVISOR >= self.count_phones().max(1)
+    }
+
+    /// Returns the number of scheduled phones.
+    pub fn count_phones(&self) -> u64 {
+        self.behaviors.0.values().sum()
+    }
+
     fn add_submission(&mut self, record: &PhoneRecord, deadline: Timestamp) {
         self.upload_lag.record(Duration::from_micros(record.lag_us));
         if let Some(cpu_us) = record.prepare_cpu_us {
@@ -183,20 +197,20 @@ impl Traffic {
         {
             return;
         }
-        if record.due <= deadline {
-            let is_receipted = matches!(record.attempt_result, AttemptResult::Receipted(_));
-            let phone = ReceiptShare {
-                phone_count: 1,
-                receipted_count: is_receipted.into(),
-                share: None,
-            };
-            self.on_time += phone;
-            if record.is_in_slowest_decile {
-                self.on_time_slowest_decile += phone;
-            }
-        } else if record.due.0 - deadline.0 <= record.lag_us {
-            self.late_from_lag_count += 1;
+        if record.due.0.saturating_sub(record.lag_us) > deadline.0 {
+            return;
         }
+        let is_receipted = matches!(record.attempt_result, AttemptResult::Receipted(_));
+        let phone = ReceiptShare {
+            phone_count: 1,
+            receipted_count: is_receipted.into(),
+            share: None,
+        };
+        self.on_time += phone;
+        if record.is_in_slowest_decile {
+            self.on_time_slowest_decile += phone;
+        }
+        self.late_from_lag_count += u64::from(record.due > deadline && !is_receipted);
     }
 
     fn add_exchanges(&mut self, record: &PhoneRecord) {
@@ -265,5 +279,6 @@ impl Traffic {
 pub(crate) fn count_peak_uploads(records: &[PhoneRecord]) -> u64 {
     let exchanges = records.iter().flat_map(|record| &record.exchanges);
     let uploads = exchanges.filter(|exchange| matches!(exchange.request, Request::Upload(_)));
-    crate::overlap::count_peak_overlap(uploads.map(|exchange| exchange.start..exchange.end)) as u64
+    crate::overlap::compute_peak_weight(uploads.map(|exchange| (exchange.start..exchange.end, 1)))
+        as u64
 }

@@ -14,6 +14,8 @@ use url::Url;
 pub struct ClusterSettings {
     /// A new directory for the cluster, which is kept. The default is a temporary one.
     pub directory: Option<PathBuf>,
+    /// The first of the cluster's consecutive ports. The default is a free block below 16,384.
+    pub base_port: Option<u16>,
     /// The number of values in an update.
     pub dimension: Option<u32>,
     /// The width of each signed value.
@@ -289,7 +291,7 @@ pub struct GeneratorSettings {
     /// The share of phones, among those with no scripted dropout or retry, whose upload the
     /// client library prepares. The others are prepared in pooled memory.
     pub unmodified_share: f64,
-    /// The memory for masked updates. A phone that waits for it adds to the generator's lag.
+    /// The budget for the bytes of masked updates that phones hold. A phone that waits for it adds to the generator's lag.
     pub max_buffer_bytes: u64,
     /// The most phones that upload at once, and the most that download at once.
     pub max_active_phones: usize,

@@ -45,3 +45,5 @@ pub const EXIT_USAGE: u8 = 2;
 pub const EXIT_ROUND_ABORTED: u8 = 3;
 /// The exit code for a check-in that found no round for the device.
 pub const EXIT_NOT_SELECTED: u8 = 4;
+/// The exit code for a simulation that found no failure, but whose load its generator limited.
+pub const EXIT_GENERATOR_LIMITED: u8 = 5;

@@ -12,7 +12,7 @@ use onesum_sim::report::{Report, merge_reports};
 use onesum_sim::{RunOptions, Scenario, Shard, run_scenario};
 use url::Url;
 
-use crate::commands::EXIT_ROUND_ABORTED;
+use crate::commands::{EXIT_GENERATOR_LIMITED, EXIT_ROUND_ABORTED};
 use crate::{output, runtime};
 
 /// The arguments that apply only to running a scenario.
@@ -100,6 +100,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     write_report(&arguments, &(serde_json::to_string_pretty(&report)? + "\n"))?;
     Ok(match report.passed {
         true => ExitCode::SUCCESS,
+        false if report.failures.is_empty() => EXIT_GENERATOR_LIMITED.into(),
         false if report.has_only_aborts_as_failures() => EXIT_ROUND_ABORTED.into(),
         false => ExitCode::FAILURE,
     })
