@@ -251,6 +251,8 @@ impl Submissions {
                 tokio::select! {
                     biased;
                     verdict = check.finish(body) => {
+                        let view_age = view.head().map(|head| head.read_at.elapsed());
+                        admission.record_view_age(view_age.unwrap_or_default());
                         window_guard.record_validation(validation.estimate_min_duration());
                         queue.push(pending, verdict?);
                     }

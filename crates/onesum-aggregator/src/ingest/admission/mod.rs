@@ -84,6 +84,12 @@ impl Admission {
         self.build_guard(self.window.lock().add_complete_upload(commit_interval))
     }
 
+    /// Takes the time since the ledger last answered, before a validation ends. If that is silent too,
+    /// the cause is more likely this node's link or CPU than an outage of the replicas.
+    pub fn record_view_age(&self, view_age: Duration) {
+        self.window.lock().record_view_age(view_age);
+    }
+
     /// Returns when a device that is refused now, for any lack of room, should retry.
     pub fn schedule_retry(&self, max_delay: Duration) -> Duration {
         self.window.lock().schedule_retry(max_delay)

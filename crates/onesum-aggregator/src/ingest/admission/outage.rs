@@ -38,6 +38,11 @@ impl OutageTimer {
         self.min_duration = min_duration;
     }
 
+    /// Notes that this node's own link or CPU explains the current gap, which is then no outage.
+    pub fn discard_gap(&mut self) {
+        self.gap_start = self.gap_start.map(|_| Instant::now());
+    }
+
     /// The gap goes on, since uploads that await their commit need the replicas too.
     pub fn cancel_validation(&mut self) {
         self.active_validation_count -= 1;

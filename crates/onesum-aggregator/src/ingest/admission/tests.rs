@@ -475,6 +475,16 @@ async fn a_pause_of_the_replicas_causes_no_refusal_once_its_backlog_is_gone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_saturated_node_does_not_take_its_own_delay_for_an_outage_of_the_replicas() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
+    advance(Duration::from_secs(3)).await;
+    admission.record_view_age(Duration::from_secs(3));
+    drop(uploads);
+    assert_eq!(admission.compute_window_size(), 40);
+}
+
+#[tokio::test(start_paused = true)]
 async fn round_trips_to_distant_replicas_do_not_limit_the_window() {
     const VALIDATION_TIME: Duration = Duration::from_secs(3);
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));

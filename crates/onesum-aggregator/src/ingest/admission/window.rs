@@ -137,6 +137,12 @@ impl Window {
         self.next_id
     }
 
+    pub fn record_view_age(&mut self, view_age: Duration) {
+        if view_age > MAX_VALIDATION_GAP {
+            self.outages.discard_gap();
+        }
+    }
+
     /// Only the first call for an upload counts.
     pub fn record_validation(&mut self, id: UploadId, min_duration: Duration) {
         let Some(upload) = (self.pending.get_mut(&id)).filter(|upload| upload.queue_time.is_none())
@@ -238,7 +244,8 @@ impl Window {
 
     /// Returns the time since `upload` became complete, without the outages of the replicas.
     fn measure_wait(&self, upload: PendingUpload) -> Duration {
-        let outage_time = self.outages.measure_total_time() - upload.earlier_outage_time;
+        let outage_time =
+            (self.outages.measure_total_time()).saturating_sub(upload.earlier_outage_time);
         upload.completed_at.elapsed().saturating_sub(outage_time)
     }
 
