@@ -53,7 +53,7 @@ Touching 56 GB of fresh buffers took about 34 s and 300 s of kernel time here, o
 12.8 MB: more than the rest of a phone. So bodies come from a pool that is sized from the plan and
 touched before the first round. Downloads that skip the commitment are hashed and discarded rather
 than stored. Regenerating each mask block by block during the upload would save most of the memory but
-double the mask's cost, since the signed entry needs the body's digest first. It was not built.
+double the mask's cost, since the signed entry needs the body's digest first. It was [built later](generator-windows.md).
 
 ## Lag
 
