@@ -16,7 +16,7 @@ Leaving out the whole gap would have hidden replicas that are merely very slow. 
 The last row also gains from the [deadline's fix](bug-announced-deadline-is-early.md), which the second build had.
 
 **Wrong guesses.** The first version took the round trips to distant replicas for outages. It also took a node's own saturated CPU for one, since no reply is read then either.
-The congestion probe did not tell the two apart in the `overload` seeds 200195 and 201667. The age of the node's view of the ledger now does.
+The congestion probe did not tell the two apart in the `overload` seeds 200195 and 201667. The age of the node's view of the ledger is used instead. Other changes have since altered those seeds, so only the unit test confirms it.
 
 **Left.** A stall of the storage still lowers the window, because the node cannot tell it from slow work on a batch.
 

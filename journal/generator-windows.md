@@ -35,6 +35,10 @@ One run each, on 32 vCPUs of AMD EPYC with AVX2, with `max_clients` = 40,000 and
 | 10 s | 16 GB | All | 26,838; 21,441 | 311; 5,111 | 34 GB |
 | Chosen | 24 GB, 20 of them resident | 2% | 27,209; 27,017 | 1; 0 | 32 GB |
 | Chosen | The same | All | 27,223; 26,341 | 1; 537 | 49.5 GB |
+| Chosen | The same | All | 24,459; 25,617 | 1,876; 910 | 50.6 GB |
+
+Each run had a new virtual machine. The last one already lagged in its first round, which has no downloads, so the margin is within the differences between machines.
+The last two runs also failed. In the last, 14 downloads exceeded their timeout on the saturated host. The other's failures were not kept.
 
 The windows and the staging changed together, so their separate gains are not known. The generator takes about 115 ms of CPU for a complete upload and the service 43 ms,
 which leaves no room for 26,000 downloads during the second round.
