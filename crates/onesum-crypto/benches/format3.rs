@@ -111,6 +111,10 @@ fn run_device(round: &Round, keys: &[RoundSecretKey], values: &[i32]) -> Outcome
         measure("rotate", RUN_COUNT, || {
             Rotation::new(layout, &[5; 32]).rotate_update(&floats)
         });
+        let mut rounded = values.to_vec();
+        measure("clip runs", RUN_COUNT, || {
+            layout.clip_runs(&mut rounded, &[6; 32])
+        });
     }
     let pool = [measure("commit rows", RUN_COUNT, || {
         CommittedUpdate::new(&table, values, &[], &[3; 32])

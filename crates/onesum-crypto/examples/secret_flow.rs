@@ -119,6 +119,7 @@ fn check_format3() {
     mark_secret(&mut randomness);
 
     let report_count = count_reports(|| {
+        layout.clip_runs(&mut values, &randomness);
         let update =
             CommittedUpdate::new(&table, &values, &[], &randomness).expect("the update is valid");
         let attempt = UploadAttempt::new(&round, &round_keys, b"", &update, &randomness, 0)

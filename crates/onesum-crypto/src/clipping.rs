@@ -246,3 +246,17 @@ fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
     let product = magnitude * high + ((magnitude * low) >> LOW_BITS);
     ((product + u64::from(dither.cast_unsigned())) >> DITHER_BITS) as u32
 }
+
+/// Scales `values` down if their norm exceeds `norm_bound`, in the same time as if it does not.
+#[cfg(feature = "format3")]
+pub(crate) fn clip_values(values: &mut [i32], norm_bound: u64, rounding_key: &[u8; 32]) {
+    let clipper = Clipper {
+        values,
+        exact_ranges: &[],
+        scaled_ranges: complement_ranges(&[], values.len()),
+        squared_norm: sum_squares(values).into(),
+        squared_bound: u128::from(norm_bound).pow(2).into(),
+    };
+    let scaled = clipper.scale_update(rounding_key);
+    values.copy_from_slice(&scaled[..values.len()]);
+}

@@ -44,7 +44,9 @@ pub enum UpdateError {
         maximum: usize,
     },
     /// The norm of a run exceeds the bound. The run is secret, so the error omits it.
-    #[error("the norm of a run exceeds the run_bound of {run_bound}; scale the update down")]
+    #[error(
+        "the norm of a run exceeds the run_bound of {run_bound}; pass the values to clip_runs, or reduce the scalars"
+    )]
     RunNorm {
         /// [`super::Layout::run_bound`].
         run_bound: u64,

@@ -4,7 +4,7 @@
 //! | Role | Steps |
 //! |---|---|
 //! | Everyone | [`Layout`] for each task, [`Round`], [`UploadId`] |
-//! | Device | [`Rotation`] for floats, [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
+//! | Device | [`Rotation`] and [`Layout::clip_runs`] for floats, [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
 //! | Aggregator | [`Proof`], [`BodyValidator`], [`MaskedSum`] |
 //! | Replica, before a receipt | [`CheckedSeeds`], [`ExpandedProof`], [`SeedChecker`], [`BatchVerifier`] or [`RowSums::add_member`] |
 //! | Replica, for a release | [`Header::from_bytes`], [`CheckedSeeds`], [`ReplicaSum`] |

@@ -12,7 +12,8 @@ use super::shares::ShareSum;
 
 /// For each seed index that one replica holds, the sum over a set of members. It is erased on drop.
 ///
-/// **Release it for one set only.** Two sums that differ by one member reveal that member's update.
+/// **Release it only for the one set that all replicas agreed on.** Two sums that differ by one member
+/// reveal that member's update, even if different replicas release them.
 #[derive(Clone)]
 pub struct ReplicaSum {
     pub(super) round: Round,

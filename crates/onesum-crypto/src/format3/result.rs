@@ -157,6 +157,7 @@ impl ResultIndex {
 
     /// Returns `count` distinct, uniformly chosen row indexes, or all if there are fewer.
     /// `randomness` must be fresh and private, so that the aggregator cannot avoid those rows.
+    /// Keep the sample until each of its rows passes: a server can withhold a wrong row from any new one.
     pub fn sample_rows(&self, count: usize, randomness: &[u8; 32]) -> Vec<usize> {
         let mut keys = vec![0_u128; self.layout.row_count()];
         Keystream::new("onesum v3 row sample", randomness, 0).fill(&mut keys);

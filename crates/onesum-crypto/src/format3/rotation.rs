@@ -1,4 +1,5 @@
-//! A public random rotation that spreads the norm of any float update evenly over the runs.
+//! A public random rotation that spreads the norm of a float update evenly over the runs, unless the
+//! update depends on the key. [`Layout::clip_runs`] covers that case.
 //!
 //! It is linear and orthogonal, so the inverse of a sum of rotated updates is the sum of the updates,
 //! and rounding errors keep their norm. No branch or address depends on a value.
@@ -10,13 +11,14 @@ use zeroize::Zeroizing;
 use super::layout::Layout;
 use crate::keystream::Keystream;
 
-const PASS_COUNT: usize = 2;
+/// The first pass can leave most values of a sparse update zero, so the runs are still uneven after the second.
+const PASS_COUNT: usize = 3;
 const MIN_CHUNK_LENGTH: usize = 16_384;
 
-/// Each run receives at least this many values of a chunk.
+/// Each run receives at least this many values of a chunk, unless the dimension limits the chunk.
 const MIN_VALUES_PER_RUN: usize = 200;
 
-/// Random signs and a normalized Hadamard transform of each chunk, twice, and then a fixed permutation.
+/// Three times: random signs and a normalized Hadamard transform of each chunk, and then a fixed permutation.
 pub struct Rotation {
     dimension: usize,
     values_per_run: usize,
@@ -38,7 +40,8 @@ impl Rotation {
         }
     }
 
-    /// Returns the rotated `update`, in the order of the runs. The caller rounds it to integers.
+    /// Returns the rotated `update`, in the order of the runs. The caller rounds it to integers,
+    /// and passes those to [`Layout::clip_runs`].
     ///
     /// # Panics
     ///
@@ -53,15 +56,18 @@ impl Rotation {
             Zeroizing::new(update.to_vec()),
             (self.chunk_length as f32).sqrt().recip(),
         );
-        for (step_index, range) in self.list_steps().into_iter().enumerate() {
-            self.apply_signs(step_index, scale, &mut values[range.clone()]);
-            transform_hadamard(&mut values[range]);
+        let mut permuted = Zeroizing::new(vec![0.0; self.dimension]);
+        for pass_index in 0..PASS_COUNT {
+            for (step_index, range) in self.list_steps(pass_index) {
+                self.apply_signs(step_index, scale, &mut values[range.clone()]);
+                transform_hadamard(&mut values[range]);
+            }
+            self.list_destinations()
+                .zip(values.iter())
+                .for_each(|(index, value)| permuted[index] = *value);
+            std::mem::swap(&mut values, &mut permuted);
         }
-        let mut rotated = Zeroizing::new(vec![0.0; self.dimension]);
-        self.list_destinations()
-            .zip(values.iter())
-            .for_each(|(index, value)| rotated[index] = *value);
-        rotated
+        values
     }
 
     /// The inverse of [`Self::rotate_update`], for a sum or a mean.
@@ -75,27 +81,33 @@ impl Rotation {
             self.dimension,
             "the length of sum is not dimension"
         );
-        let mut values = Vec::from_iter(self.list_destinations().map(|index| sum[index]));
-        for (step_index, range) in self.list_steps().into_iter().enumerate().rev() {
-            transform_hadamard(&mut values[range.clone()]);
-            self.apply_signs(
-                step_index,
-                (self.chunk_length as f64).sqrt().recip(),
-                &mut values[range],
-            );
+        let (mut values, scale) = (sum.to_vec(), (self.chunk_length as f64).sqrt().recip());
+        for pass_index in (0..PASS_COUNT).rev() {
+            values = self
+                .list_destinations()
+                .map(|index| values[index])
+                .collect();
+            for (step_index, range) in self.list_steps(pass_index).rev() {
+                transform_hadamard(&mut values[range.clone()]);
+                self.apply_signs(step_index, scale, &mut values[range]);
+            }
         }
         values
     }
 
-    /// Lists each pass's chunks. The last chunk of a pass overlaps its predecessor.
-    fn list_steps(&self) -> Vec<Range<usize>> {
-        let starts = (0..self.dimension)
-            .step_by(self.chunk_length)
-            .map(|start| start.min(self.dimension - self.chunk_length));
-        (0..PASS_COUNT)
-            .flat_map(|_| starts.clone())
-            .map(|start| start..start + self.chunk_length)
-            .collect()
+    /// Lists each chunk of a pass after the index of its step. The last chunk overlaps its predecessor.
+    fn list_steps(
+        &self,
+        pass_index: usize,
+    ) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
+        let chunk_count = self.dimension.div_ceil(self.chunk_length);
+        (0..chunk_count).map(move |chunk_index| {
+            let start = (chunk_index * self.chunk_length).min(self.dimension - self.chunk_length);
+            (
+                pass_index * chunk_count + chunk_index,
+                start..start + self.chunk_length,
+            )
+        })
     }
 
     /// Lists the indexes of an update by column and then by run, so that neighbours go to different runs.

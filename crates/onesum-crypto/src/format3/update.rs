@@ -4,6 +4,7 @@
 
 use curve25519_dalek::Scalar;
 use subtle::Choice;
+use zeroize::Zeroizing;
 
 use super::collect_buffer;
 use super::errors::UpdateError;
@@ -14,10 +15,10 @@ use super::group::{
 };
 use super::layout::Layout;
 use crate::buffer::Buffer;
-use crate::clipping::sum_squares;
+use crate::clipping::{clip_values, sum_squares};
 use crate::constant_time::{declassify_choice, is_less};
 use crate::executor::Executor;
-use crate::keystream::Keystream;
+use crate::keystream::{Keystream, derive_digest};
 use crate::simd::dispatch;
 
 /// More buckets than those of this width leave the second-level cache.
@@ -239,8 +240,7 @@ impl<'a> CommittedUpdate<'a> {
         randomness: &[u8; 32],
     ) -> Self {
         let hash_runs = |runs: &[&[i32]]| {
-            let mut hasher =
-                zeroize::Zeroizing::new(blake3::Hasher::new_derive_key("onesum v3 update"));
+            let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("onesum v3 update"));
             for run in runs {
                 hasher
                     .update(&(run.len() as u64).to_le_bytes())
@@ -256,6 +256,23 @@ impl<'a> CommittedUpdate<'a> {
                     .map(hash_runs),
             ),
             runs,
+        }
+    }
+}
+
+impl Layout {
+    /// Scales each run of `values` whose norm exceeds [`Self::run_bound`] down to it, with unbiased
+    /// rounding and in constant time. Other runs are unchanged.
+    ///
+    /// A device must call it on rounded floats. The aggregator knows the rotation and supplies the
+    /// model, so an upload that is missing after [`UpdateError::RunNorm`] would reveal one bit.
+    ///
+    /// `rounding_key` must be secret.
+    pub fn clip_runs(&self, values: &mut [i32], rounding_key: &[u8; 32]) {
+        for (run_index, run) in (0_u64..).zip(values.chunks_mut(self.values_per_run)) {
+            let parts = [&rounding_key[..], &run_index.to_le_bytes()];
+            let run_key = Zeroizing::new(derive_digest("onesum v3 run clipping", &parts));
+            clip_values(run, self.run_bound, &run_key);
         }
     }
 }
