@@ -43,7 +43,7 @@ impl Simulation {
                 revert
             };
             let step = "the disaster to halt the task";
-            let halt = apply_timeout(step, FAULT_PHASE_TIMEOUT, halt);
+            let halt = apply_timeout(step, compute_halt_timeout(disaster), halt);
             let mut halt = pin!(self.run_observed(halt));
             tokio::select! {
                 result = &mut halt => result,
@@ -79,12 +79,7 @@ impl Simulation {
         let next_epoch = Self::new(cluster.clone(), self.events.clone());
         let after_start = async {
             if let DisasterKind::TotalLoss { .. } = disaster.kind {
-                let restore = apply_timeout(
-                    "the restore",
-                    RECOVERY_TIMEOUT,
-                    self.repeat_restore(&backup),
-                );
-                restore.await.unwrap_or_else(trace::record_violation);
+                self.repeat_restore(&backup).await;
             }
             let checks = next_epoch.check_gap(&checker, receipts.into_inner());
             let step = "a final answer to each receipt of the earlier epoch";
@@ -152,12 +147,16 @@ impl Simulation {
         }
     }
 
-    /// Returns once `onesum restore` has succeeded.
+    /// Requires `onesum restore` to succeed.
     async fn repeat_restore(&self, backup: &Backup) {
-        while backup.restore(&self.cluster).await.replica_error.is_some() {
-            sleep(Duration::from_secs(1)).await;
-        }
-        trace::add_count("backups restored", 1);
+        let restore = async {
+            while backup.restore(&self.cluster).await.replica_error.is_some() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            trace::add_count("backups restored", 1);
+        };
+        let result = apply_timeout("the restore", RECOVERY_TIMEOUT, restore).await;
+        result.unwrap_or_else(trace::record_violation);
     }
 
     /// Returns once the witness is delivered, or the service has gone on without noticing it.
@@ -237,5 +236,15 @@ impl Simulation {
                 )),
             }
         }
+    }
+}
+
+/// A repeated loss has three of the operator's delays, which alone can exceed [`FAULT_PHASE_TIMEOUT`].
+fn compute_halt_timeout(disaster: &Disaster) -> Duration {
+    match disaster.kind {
+        DisasterKind::TotalLoss {
+            is_repeated: true, ..
+        } => FAULT_PHASE_TIMEOUT.max(3 * (disaster.operator_delay + RECOVERY_TIMEOUT)),
+        _ => FAULT_PHASE_TIMEOUT,
     }
 }
