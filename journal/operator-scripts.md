@@ -30,6 +30,20 @@ deployments therefore begin at seed 1200, and CI runs 400 more seeds.
   a ledger that was not active. Between the two commands, running aggregators took the device's upload. Release 0.4.0 had no such window.
   `activate --revoke FILE` now writes the revocations first.
 
+## 20,000 new seeds
+
+Seeds 300000..320000 ran once, on the code of c295c16c, at 1.65 CPU-seconds each. They had 21,255 actions, 5,289 killed commands and 2,841 zones that were lost directly
+after a receipt. Of their 73,318 rounds, 35,625 published the exact sum. No seed lost a receipt or a result, or had a wrong or second sum. **Four failed.**
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 306124, 310873 | The test. A repeated total loss has three planned delays of up to 96 s, within a step of 280 s. | That step's limit now covers them. A first correction raised the limit of every disaster, and a second reader found it less strict. |
+| 306882, 315036 | An admitted upload waited 3.21 s and 3.18 s in an overload, against 3 s. That is 2 of 253 `overload` seeds; release 0.4.0 had 2 of 292. | **Open,** as the known issue about saturated replicas |
+
+Two more such seeds were traced. In 201092, a close left a window of 16 uploads, and other nodes then cut this node to 4 uploads a second. `abandon_upload` does not halve
+the rate as `remove_upload` does, which is an untried lead. In 206783 the aggregator's own processor was the slow one, so the issue is not confined to the replicas.
+Answering `overloaded` to an admitted upload would pass the check without shortening any device's wait, so it was not built.
+
 ## Wrong guesses
 
 - The first operator looked for the log's wording of `set-store` in the status, which has a shorter one without the address. Every script with a wrong disk timed out.
