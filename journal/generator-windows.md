@@ -40,5 +40,8 @@ One run each, on 32 vCPUs of AMD EPYC with AVX2, with `max_clients` = 40,000 and
 Each run had a new virtual machine. The last one already lagged in its first round, which has no downloads, so the margin is within the differences between machines.
 The last two runs also failed. In the last, 14 downloads exceeded their timeout on the saturated host. The other's failures were not kept.
 
+A later run of the unchanged file, after the cluster map, used a 32-vCPU AMD EPYC host with AVX-512. Its first round had 26,241 members and an exact sum, with 670 phones late because of
+the generator, whose peak was 43.7 GB. Its second round had 27,025 members. The run was stopped during that round's downloads, so that sum was not checked.
+
 The windows and the staging changed together, so their separate gains are not known. The generator takes about 115 ms of CPU for a complete upload and the service 43 ms,
 which leaves no room for 26,000 downloads during the second round.
