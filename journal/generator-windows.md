@@ -40,6 +40,9 @@ One run each, on 32 vCPUs of AMD EPYC with AVX2, with `max_clients` = 40,000 and
 Each run had a new virtual machine. The last one already lagged in its first round, which has no downloads, so the margin is within the differences between machines.
 The last two runs also failed. In the last, 14 downloads exceeded their timeout on the saturated host. The other's failures were not kept.
 
+After the cluster map, three runs of one round with 2% downloads passed at 2f6d8ba7, on 32 vCPUs of AMD EPYC. They had 27,215, 26,877 and 27,170 members, exact sums, and no phone late
+because of the generator. Server CPU per update was 50.7, 44.3 and 43.4 ms, and the receipts' p99 was 1.66, 1.49 and 1.44 s.
+
 A later run of the unchanged file, after the cluster map, used a 32-vCPU AMD EPYC host with AVX-512. Its first round had 26,241 members and an exact sum, with 670 phones late because of
 the generator, whose peak was 43.7 GB. Its second round had 27,025 members. The run was stopped during that round's downloads, so that sum was not checked.
 
