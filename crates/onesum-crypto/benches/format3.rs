@@ -14,7 +14,7 @@ mod timing;
 use std::error::Error;
 
 use onesum_crypto::Backend;
-use onesum_crypto::format3::*;
+use onesum_crypto::*;
 use rand::prelude::*;
 use timing::measure;
 
@@ -66,14 +66,14 @@ fn main() -> Outcome {
         row_length: None,
     };
     let layout = Layout::new(
-        &Task {
+        &TaskShape {
             dimension,
             max_clients: MAX_CLIENTS,
             value_range,
         },
         &options,
     )?;
-    let round = Round::new(&layout, SEED_COUNT, &[1; 32], &[2; 32])?;
+    let round = RoundParameters::new(&layout, SEED_COUNT, &[1; 32], &[2; 32])?;
     let backend = Backend::list_supported()
         .find(|backend| has_argument(backend.name()))
         .unwrap_or_else(Backend::get_current);
@@ -96,7 +96,7 @@ fn main() -> Outcome {
     })
 }
 
-fn run_device(round: &Round, keys: &[RoundSecretKey], values: &[i32]) -> Outcome<Upload> {
+fn run_device(round: &RoundParameters, keys: &[RoundSecretKey], values: &[i32]) -> Outcome<Upload> {
     let (layout, round_keys) = (
         round.layout(),
         Vec::from_iter(keys.iter().map(|key| Some(key.to_public_key()))),
@@ -151,7 +151,7 @@ fn run_device(round: &Round, keys: &[RoundSecretKey], values: &[i32]) -> Outcome
 
 /// Returns two replicas' sums and the row sums, of this one upload.
 fn run_replicas(
-    round: &Round,
+    round: &RoundParameters,
     keys: &[RoundSecretKey],
     upload: &Upload,
 ) -> Outcome<([ReplicaSum; 2], RowSums)> {
@@ -216,7 +216,7 @@ fn run_replicas(
 
 /// Returns the result of `MAX_CLIENTS` copies of `upload`.
 fn run_aggregator(
-    round: &Round,
+    round: &RoundParameters,
     upload: &Upload,
     releases: [ReplicaSum; 2],
     row_sums: RowSums,

@@ -22,7 +22,6 @@ fn main() {
     testing::DECLASSIFIER.get_or_init(|| mark_public);
     testing::CLASSIFIER.get_or_init(|| mark_secret);
     for backend in Backend::list_supported() {
-        #[cfg(feature = "format3")]
         if std::env::args().any(|argument| argument == "format3") {
             backend.run_scoped(check_format3);
             continue;
@@ -88,7 +87,6 @@ fn run_upload(dimension: usize, norm_bound: Option<u64>) {
 
 /// The row commitments of format 3 may use the update as addresses, and only in `sum_buckets`.
 /// `secret_flow.supp` suppresses exactly those reports.
-#[cfg(feature = "format3")]
 fn check_format3() {
     use format3::*;
 

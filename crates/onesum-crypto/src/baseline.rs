@@ -11,7 +11,7 @@ use crate::pedersen::{derive_generator, multiply_public};
 use crate::scalar::SCALAR_BITS;
 use crate::simd::dispatch;
 use crate::v1::commitment::{count_scalars, pack_values};
-use crate::{Commitment, Layout, Seed};
+use crate::v2::{Commitment, Layout, Seed};
 
 /// A Pedersen vector commitment without compression. Its time and memory are linear in the dimension.
 pub struct PlainPedersen {

@@ -248,7 +248,6 @@ fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
 }
 
 /// Scales `values` down if their norm exceeds `norm_bound`, in the same time as if it does not.
-#[cfg(feature = "format3")]
 pub(crate) fn clip_values(values: &mut [i32], norm_bound: u64, rounding_key: &[u8; 32]) {
     let clipper = Clipper {
         values,

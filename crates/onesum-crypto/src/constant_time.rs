@@ -12,7 +12,6 @@ pub(crate) fn declassify<T: bytemuck::Pod>(values: &mut [T]) {
 }
 
 /// Marks `values`, which the crate drew or decrypted, as secret. Only that example observes it.
-#[cfg(feature = "format3")]
 #[cfg_attr(not(feature = "testing"), expect(unused_variables))]
 pub(crate) fn classify(values: &mut [u8]) {
     #[cfg(feature = "testing")]

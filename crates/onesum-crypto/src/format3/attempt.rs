@@ -11,7 +11,7 @@ use super::envelope::{EnvelopeContext, RoundPublicKey, Seed, compute_envelopes_d
 use super::errors::SeedError;
 use super::proof::Proof;
 use super::prover::run_prover;
-use super::round::{Round, UploadId, compute_member_digest};
+use super::round::{RoundParameters, UploadId, compute_member_digest};
 use super::seeds::select_seeds;
 use super::shares::{ShareSum, expand_seed};
 use super::update::CommittedUpdate;
@@ -41,7 +41,7 @@ impl<'a> UploadAttempt<'a> {
     ///
     /// If `update` was committed for another layout.
     pub fn new(
-        round: &Round,
+        round: &RoundParameters,
         round_keys: &[Option<RoundPublicKey>],
         device_id: &[u8],
         update: &'a CommittedUpdate<'a>,

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::carry::{add_symbols, compute_encoded_size, compute_syndrome, encode_symbols};
 use super::layout::Layout;
 use super::packing::Encoder;
-use super::round::Round;
+use super::round::RoundParameters;
 use super::shares::ShareSum;
 use crate::buffer::Buffer;
 use crate::clipping::widen_values;
@@ -20,13 +20,13 @@ use crate::tile::{TILE_LENGTH, TILE_SIZE, Tile, pack_tile};
 
 /// Computes `a_b * k` for one key.
 pub(super) struct Mask<'a> {
-    round: &'a Round,
+    round: &'a RoundParameters,
     /// By prime.
     transformed_key: Buffer<u32>,
 }
 
 impl<'a> Mask<'a> {
-    pub fn new(round: &'a Round, key: &[i32]) -> Self {
+    pub fn new(round: &'a RoundParameters, key: &[i32]) -> Self {
         let layout = &round.layout;
         let mut transformed_key = Buffer::new(layout.prime_count * key.len());
         for (&prime, values) in layout
@@ -56,7 +56,7 @@ impl<'a> Mask<'a> {
 
 /// Writes any part of one upload's body, as often as needed. It holds under 1 MB at 2,000,000 values.
 pub struct BodyGenerator<'a, T = i32> {
-    pub(super) round: Round,
+    pub(super) round: RoundParameters,
     pub(super) runs: &'a [&'a [T]],
     /// The sum over all seeds.
     pub(super) total: ShareSum,

@@ -7,7 +7,7 @@ use super::layout::{MAX_LEVEL, MAX_ROW_LENGTH, MIN_ROW_LENGTH};
 pub enum LayoutError {
     /// `dimension`, `value_bits` or `max_clients` is outside its range.
     #[error(transparent)]
-    Shape(#[from] crate::LayoutError),
+    Shape(#[from] crate::shape::LayoutError),
     /// The `norm_bound` is zero.
     #[error("norm_bound is 0; it must be at least 1")]
     NormBound,
@@ -34,7 +34,7 @@ pub enum LayoutError {
 pub enum UpdateError {
     /// The length, or a value's range, is wrong.
     #[error(transparent)]
-    Shape(#[from] crate::UpdateError),
+    Shape(#[from] crate::shape::UpdateError),
     /// There are more scalars than the layout holds.
     #[error("the update has {actual} scalars, but the layout holds {maximum}")]
     ScalarCount {

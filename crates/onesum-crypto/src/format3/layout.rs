@@ -57,7 +57,7 @@ pub enum ValueRange {
 
 /// What the operator chooses about a task's updates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Task {
+pub struct TaskShape {
     /// The number of values in an update, without its scalars.
     pub dimension: usize,
     /// The most members of a round.
@@ -115,7 +115,7 @@ pub struct Layout {
 
 impl Layout {
     /// Selects the layout with the smallest upload.
-    pub fn new(task: &Task, options: &LayoutOptions) -> Result<Self, LayoutError> {
+    pub fn new(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
         task.check_ranges()?;
         let row_lengths = Vec::from_iter(
             (MIN_ROW_LENGTH.ilog2()..=MAX_ROW_LENGTH.ilog2())
@@ -163,7 +163,7 @@ impl Layout {
 
     /// Returns `None` unless every sum of accepted uploads decodes and opens its commitments.
     fn build_candidate(
-        task: &Task,
+        task: &TaskShape,
         options: &LayoutOptions,
         moduli: &[BigUint],
         slot_count: usize,
@@ -382,7 +382,7 @@ impl Layout {
     }
 }
 
-impl Task {
+impl TaskShape {
     fn check_ranges(&self) -> Result<(), LayoutError> {
         let value_bits = match self.value_range {
             ValueRange::Integers {
@@ -397,7 +397,7 @@ impl Task {
         };
         Shape::new(self.dimension, value_bits, self.max_clients)?;
         if self.max_clients < crate::MIN_CLIENTS {
-            return Err(crate::LayoutError::TooFewClients(self.max_clients).into());
+            return Err(crate::shape::LayoutError::TooFewClients(self.max_clients).into());
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use super::challenges::Challenges;
 use super::layout::Layout;
 use super::proof::SyndromeShare;
 use super::ring::{reduce_residues, sum_products};
-use super::round::Round;
+use super::round::RoundParameters;
 use super::shares::Share;
 use crate::Backend;
 use crate::buffer::Buffer;
@@ -205,7 +205,7 @@ pub(super) fn add_packed_integers(
 /// Returns `<c_i, a_b * key>` by key, prime and block, as `sum(c_i(1 / X) * key * a_b) / N` over the
 /// evaluation points.
 pub(super) fn project_masks(
-    round: &Round,
+    round: &RoundParameters,
     columns: &Columns,
     keys: &[&[i32]],
 ) -> Buffer<LinkResidues> {

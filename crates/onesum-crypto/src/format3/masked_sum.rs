@@ -11,7 +11,7 @@ use super::opened_sum::OpenedSum;
 use super::packing::Decoder;
 use super::release::ReplicaSum;
 use super::result::{CertifiedResult, encode_result};
-use super::round::Round;
+use super::round::RoundParameters;
 use super::row_sums::RowSums;
 use super::shares::ShareSum;
 use crate::buffer::Buffer;
@@ -25,7 +25,7 @@ use crate::tile::{
 /// The sum of some bodies.
 #[derive(Clone)]
 pub struct MaskedSum {
-    round: Round,
+    round: RoundParameters,
     tiles: Buffer<Tile>,
     symbols: Vec<u32>,
 }
@@ -58,7 +58,7 @@ pub enum UnmaskError {
 
 impl MaskedSum {
     /// Returns the empty sum.
-    pub fn new(round: &Round) -> Self {
+    pub fn new(round: &RoundParameters) -> Self {
         Self {
             round: *round,
             tiles: Buffer::new(round.layout.tile_count()),
@@ -67,7 +67,7 @@ impl MaskedSum {
     }
 
     /// Decodes a checkpoint, which has the encoding of a body.
-    pub fn from_bytes(round: &Round, bytes: &[u8]) -> Result<Self, Rejection> {
+    pub fn from_bytes(round: &RoundParameters, bytes: &[u8]) -> Result<Self, Rejection> {
         let (layout, mut sum) = (&round.layout, Self::new(round));
         sum.symbols = decode_syndromes(layout, bytes)?;
         for (index, (tile, packed)) in sum.tiles.iter_mut().zip(bytes.as_chunks().0).enumerate() {

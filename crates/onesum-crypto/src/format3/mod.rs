@@ -3,7 +3,7 @@
 //!
 //! | Role | Steps |
 //! |---|---|
-//! | Everyone | [`Layout`] for each task, [`Round`], [`UploadId`] |
+//! | Everyone | [`Layout`] for each task, [`RoundParameters`], [`UploadId`] |
 //! | Device | [`Rotation`] and [`Layout::clip_runs`] for floats, [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
 //! | Aggregator | [`Proof`], [`BodyValidator`], [`MaskedSum`] |
 //! | Replica, before a receipt | [`CheckedSeeds`], [`ExpandedProof`], [`SeedChecker`], [`BatchVerifier`] or [`RowSums::add_member`] |
@@ -15,13 +15,13 @@
 //! that the caller must add.
 //!
 //! ```
-//! use onesum_crypto::format3::*;
+//! use onesum_crypto::*;
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let value_range = ValueRange::Integers { value_bits: 32, norm_bound: None };
-//! let task = Task { dimension: 2, max_clients: 1000, value_range };
+//! let task = TaskShape { dimension: 2, max_clients: 1000, value_range };
 //! let layout = Layout::new(&task, &LayoutOptions::default())?;
-//! let round = Round::new(&layout, 4, &[1; 32], &[2; 32])?;
+//! let round = RoundParameters::new(&layout, 4, &[1; 32], &[2; 32])?;
 //! // Real key material and randomness are secret and random.
 //! let keys = [0, 1, 2, 3].map(|index| RoundSecretKey::derive(&[index; 32]));
 //! let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
@@ -104,7 +104,7 @@ pub use body::BodyGenerator;
 pub use envelope::{RoundPublicKey, RoundSecretKey, compute_envelopes_digest};
 pub use errors::{LayoutError, RandomnessError, Rejection, SeedError, UpdateError};
 pub use header::Header;
-pub use layout::{Layout, LayoutOptions, Task, ValueRange};
+pub use layout::{Layout, LayoutOptions, TaskShape, ValueRange};
 pub use masked_sum::{MaskedSum, UnmaskError, UnmaskedResult};
 pub use proof::Proof;
 pub use release::ReplicaSum;
@@ -114,7 +114,7 @@ pub use result::{
 };
 pub use ring::Degree;
 pub use rotation::Rotation;
-pub use round::{Round, UploadId};
+pub use round::{RoundParameters, UploadId};
 pub use row_sums::RowSums;
 pub use seed_check::SeedChecker;
 pub use seeds::CheckedSeeds;

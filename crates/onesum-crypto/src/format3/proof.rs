@@ -73,7 +73,7 @@ impl Proof {
         is_valid.then_some(proof).ok_or(Rejection::Encoding)
     }
 
-    /// Encodes the proof, in [`super::Round::proof_size`] bytes.
+    /// Encodes the proof, in [`super::RoundParameters::proof_size`] bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
         self.clone().list_fields_mut().concat()
     }

@@ -6,7 +6,7 @@ use zeroize::Zeroizing;
 use super::carry::{compute_encoded_size, decode_symbols, encode_symbols};
 use super::errors::{Rejection, SeedError};
 use super::group::scalars::{Words, is_canonical};
-use super::round::Round;
+use super::round::RoundParameters;
 use super::seeds::CheckedSeeds;
 use super::shares::ShareSum;
 
@@ -16,7 +16,7 @@ use super::shares::ShareSum;
 /// reveal that member's update, even if different replicas release them.
 #[derive(Clone)]
 pub struct ReplicaSum {
-    pub(super) round: Round,
+    pub(super) round: RoundParameters,
     pub(super) replica_index: usize,
     /// In ascending order of the seeds' indexes.
     sums: Vec<ShareSum>,
@@ -24,7 +24,7 @@ pub struct ReplicaSum {
 
 impl ReplicaSum {
     /// Returns the empty sum of the replica at `replica_index`.
-    pub fn new(round: &Round, replica_index: usize) -> Result<Self, SeedError> {
+    pub fn new(round: &RoundParameters, replica_index: usize) -> Result<Self, SeedError> {
         round.check_replica_index(replica_index)?;
         Ok(Self {
             round: *round,
@@ -53,7 +53,7 @@ impl ReplicaSum {
     }
 
     /// The size of the encoding in bytes.
-    pub fn get_encoded_size(round: &Round) -> usize {
+    pub fn get_encoded_size(round: &RoundParameters) -> usize {
         (round.seed_count - 1) * list_field_sizes(round).iter().sum::<usize>()
     }
 
@@ -72,7 +72,7 @@ impl ReplicaSum {
 
     /// Decodes what the replica at `replica_index` released. The sum may still be false.
     pub fn from_bytes(
-        round: &Round,
+        round: &RoundParameters,
         replica_index: usize,
         bytes: &[u8],
     ) -> Result<Self, Rejection> {
@@ -121,7 +121,7 @@ impl ReplicaSum {
         &self.sums[seed_index - usize::from(seed_index > self.replica_index)]
     }
 
-    fn check_holder(&self, round: &Round, replica_index: usize) -> Result<(), SeedError> {
+    fn check_holder(&self, round: &RoundParameters, replica_index: usize) -> Result<(), SeedError> {
         (*round == self.round && replica_index == self.replica_index)
             .then_some(())
             .ok_or(SeedError::Mismatch)
@@ -129,7 +129,7 @@ impl ReplicaSum {
 }
 
 /// The sizes of one seed's key, blindings and pads.
-fn list_field_sizes(round: &Round) -> [usize; 3] {
+fn list_field_sizes(round: &RoundParameters) -> [usize; 3] {
     let layout = &round.layout;
     [
         layout.degree.coefficient_count() * size_of::<i32>(),

@@ -10,13 +10,13 @@ use crate::sampling::sample_residues;
 
 /// The public parameters of one round. Every polynomial, envelope and proof is bound to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Round {
+pub struct RoundParameters {
     pub(super) layout: Layout,
     pub(super) seed_count: usize,
     pub(super) digest: [u8; 32],
 }
 
-impl Round {
+impl RoundParameters {
     /// `seed_count` is the descriptor's number of replicas, 4 or 6.
     pub fn new(
         layout: &Layout,
@@ -104,7 +104,7 @@ impl Round {
 /// Identifies a round, a device and the envelopes of its seeds. Every seed is expanded with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UploadId {
-    pub(super) round: Round,
+    pub(super) round: RoundParameters,
     /// Covers the round and the device.
     pub(super) member_digest: [u8; 32],
     pub(super) digest: [u8; 32],
@@ -112,7 +112,7 @@ pub struct UploadId {
 
 impl UploadId {
     /// `envelopes_digest` is [`super::compute_envelopes_digest`] of the device's envelopes.
-    pub fn new(round: &Round, device_id: &[u8], envelopes_digest: &[u8; 32]) -> Self {
+    pub fn new(round: &RoundParameters, device_id: &[u8], envelopes_digest: &[u8; 32]) -> Self {
         let member_digest = compute_member_digest(round, device_id);
         Self {
             round: *round,
@@ -122,6 +122,6 @@ impl UploadId {
     }
 }
 
-pub(super) fn compute_member_digest(round: &Round, device_id: &[u8]) -> [u8; 32] {
+pub(super) fn compute_member_digest(round: &RoundParameters, device_id: &[u8]) -> [u8; 32] {
     derive_digest("onesum v3 member", &[&round.digest, device_id])
 }

@@ -10,7 +10,7 @@ use super::link::{
     write_biased_combination,
 };
 use super::ring::{Degree, sum_products};
-use super::round::Round;
+use super::round::RoundParameters;
 use super::seeds::CheckedSeeds;
 use super::shares::Share;
 use super::verifier::ExpandedProof;
@@ -36,7 +36,7 @@ const KEY_BIAS: u32 = 64;
 ///
 /// A false link share passes with probability `(3 / q)^2`, below 2^-56.
 pub struct SeedChecker {
-    round: Round,
+    round: RoundParameters,
     folds: [Fold; FOLD_COUNT],
 }
 
@@ -51,11 +51,11 @@ struct Fold {
 
 impl SeedChecker {
     /// Draws the weights, which never leave this value.
-    pub fn new(round: &Round) -> Result<Self, RandomnessError> {
+    pub fn new(round: &RoundParameters) -> Result<Self, RandomnessError> {
         Ok(Self::with_randomness(round, &*draw_randomness()?))
     }
 
-    pub(super) fn with_randomness(round: &Round, randomness: &[u8; 32]) -> Self {
+    pub(super) fn with_randomness(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
         let (layout, length) = (&round.layout, round.layout.degree.coefficient_count());
         let mut keystream = Keystream::new("onesum v3 replica challenge", randomness, 0);
         let mut folds = [(); FOLD_COUNT].map(|()| {

@@ -299,7 +299,7 @@ fn split_update<'a>(
     let is_excessive = declassify_choice(is_excessive);
     // With scalars, `value_bits` only follows from the bound, so the bound is the error to report.
     match layout.shape.check_update(values) {
-        Err(crate::UpdateError::Range { .. }) if layout.scalar_run_count > 0 => (),
+        Err(crate::shape::UpdateError::Range { .. }) if layout.scalar_run_count > 0 => (),
         result => result?,
     }
     if is_excessive {

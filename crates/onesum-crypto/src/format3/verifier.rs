@@ -14,7 +14,7 @@ use super::group::scalars::{Words, add_scaled_row, reduce_sums, sample_wide_weig
 use super::group::{Addend, Generators, Point, decode_addends, multiply_public_scalars};
 use super::link::Columns;
 use super::proof::Proof;
-use super::round::Round;
+use super::round::RoundParameters;
 use super::row_sums::RowSums;
 use super::sumcheck::compute_step_weights;
 use crate::keystream::{Keystream, derive_digest};
@@ -55,7 +55,7 @@ pub struct BatchVerdict {
 
 /// Verifies proofs under private weights that it draws. It keeps about 120 kB for each.
 pub struct BatchVerifier {
-    round: Round,
+    round: RoundParameters,
     /// A digest of the private randomness and of every proof so far.
     state: Zeroizing<[u8; 32]>,
     /// `None` for a proof of another round, or with a point that does not decode.
@@ -76,11 +76,11 @@ struct Equation {
 
 impl BatchVerifier {
     /// Starts an empty batch.
-    pub fn new(round: &Round) -> Result<Self, RandomnessError> {
+    pub fn new(round: &RoundParameters) -> Result<Self, RandomnessError> {
         Ok(Self::with_randomness(round, &*draw_randomness()?))
     }
 
-    pub(super) fn with_randomness(round: &Round, randomness: &[u8; 32]) -> Self {
+    pub(super) fn with_randomness(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
         Self {
             round: *round,
             state: Zeroizing::new(*randomness),

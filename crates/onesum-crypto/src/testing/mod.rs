@@ -13,7 +13,7 @@ use crate::message::Plaintext;
 use crate::pedersen::commit_fields;
 use crate::projection::project_rows;
 use crate::prover::write_proof;
-use crate::{
+use crate::v2::{
     Challenge, ClippedUpdate, Commitment, Header, KeySum, Layout, ProvenUpload, Restart,
     RoundParameters, RoundResult, Seed, StagedUpload, UploadClaim, prepare_upload,
 };

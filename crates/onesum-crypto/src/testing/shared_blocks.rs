@@ -18,7 +18,7 @@ use crate::prover::write_proof;
 use crate::ring::{DEGREE, Mask};
 use crate::simd::dispatch;
 use crate::tile::{TILE_LENGTH, TILE_SIZE, Tile, add_tile};
-use crate::{Header, KeySum, Layout, Restart, RoundParameters, Seed, UploadClaim};
+use crate::v2::{Header, KeySum, Layout, Restart, RoundParameters, Seed, UploadClaim};
 
 /// One of the shared blocks, or its negation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use crate::format3::*;
 pub const NORM_BOUND: i32 = 1 << 14;
 
 pub struct Fixture {
-    pub round: Round,
+    pub round: RoundParameters,
     pub layout: Layout,
     pub table: CommitmentTable,
     pub keys: Vec<RoundSecretKey>,
@@ -62,8 +62,8 @@ pub fn expect_seed_rejection(rejection: Rejection) -> Verdicts {
     }
 }
 
-pub fn create_integer_task(dimension: usize, value_bits: u32, max_clients: u32) -> Task {
-    Task {
+pub fn create_integer_task(dimension: usize, value_bits: u32, max_clients: u32) -> TaskShape {
+    TaskShape {
         dimension,
         max_clients,
         value_range: ValueRange::Integers {
@@ -74,7 +74,7 @@ pub fn create_integer_task(dimension: usize, value_bits: u32, max_clients: u32) 
 }
 
 pub fn create_layout(
-    task: &Task,
+    task: &TaskShape,
     degree: Degree,
     permits_carry_code: bool,
     row_length: Option<usize>,
@@ -177,7 +177,7 @@ impl Fixture {
             value_bits: 20,
             norm_bound: Some(NORM_BOUND as u64),
         };
-        let task = Task {
+        let task = TaskShape {
             dimension,
             max_clients: 40_000,
             value_range,
@@ -196,7 +196,7 @@ impl Fixture {
         let keys =
             Vec::from_iter((0..seed_count as u8).map(|index| RoundSecretKey::derive(&[index; 32])));
         Self {
-            round: Round::new(layout, seed_count, &[7; 32], &[8; 32]).unwrap(),
+            round: RoundParameters::new(layout, seed_count, &[7; 32], &[8; 32]).unwrap(),
             layout: *layout,
             table: CommitmentTable::new(layout),
             round_keys: keys.iter().map(|key| Some(key.to_public_key())).collect(),

@@ -23,7 +23,7 @@ fn layouts_match_the_test_vectors() {
                 norm_bound: get_number("norm_bound"),
             },
         };
-        let task = Task {
+        let task = TaskShape {
             dimension: get_number("dimension").unwrap() as usize,
             max_clients: get_number("max_clients").unwrap() as u32,
             value_range,
@@ -35,7 +35,7 @@ fn layouts_match_the_test_vectors() {
         };
         let layout = create_layout(&task, degree, vector["permits_carry_code"] == true, None);
         let upload_sizes = [4, 6].map(|seed_count| {
-            Round::new(&layout, seed_count, &[0; 32], &[0; 32])
+            RoundParameters::new(&layout, seed_count, &[0; 32], &[0; 32])
                 .unwrap()
                 .upload_size()
         });
@@ -57,7 +57,7 @@ fn layouts_match_the_test_vectors() {
 
 #[test]
 fn default_layouts_meet_the_size_targets() {
-    let create_floats = |value_range| Task {
+    let create_floats = |value_range| TaskShape {
         dimension: 2_000_000,
         max_clients: 40_000,
         value_range,
@@ -78,7 +78,7 @@ fn default_layouts_meet_the_size_targets() {
     ] {
         let layout = Layout::new(&task, &LayoutOptions::default()).unwrap();
         assert!(
-            Round::new(&layout, 4, &[0; 32], &[0; 32])
+            RoundParameters::new(&layout, 4, &[0; 32], &[0; 32])
                 .unwrap()
                 .upload_size()
                 <= target,
@@ -92,25 +92,25 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
     let (task, options) = (create_integer_task(10, 32, 1000), LayoutOptions::default());
     for (task, expected) in [
         (
-            Task {
+            TaskShape {
                 dimension: 0,
                 ..task
             },
-            crate::LayoutError::Dimension(0).into(),
+            crate::shape::LayoutError::Dimension(0).into(),
         ),
         (
-            Task {
+            TaskShape {
                 max_clients: 999,
                 ..task
             },
-            crate::LayoutError::TooFewClients(999).into(),
+            crate::shape::LayoutError::TooFewClients(999).into(),
         ),
         (
             create_integer_task(10, 33, 1000),
-            crate::LayoutError::ValueBits(33).into(),
+            crate::shape::LayoutError::ValueBits(33).into(),
         ),
         (
-            Task {
+            TaskShape {
                 value_range: ValueRange::Integers {
                     value_bits: 8,
                     norm_bound: Some(0),
@@ -120,7 +120,7 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
             LayoutError::NormBound,
         ),
         (
-            Task {
+            TaskShape {
                 value_range: ValueRange::Floats { level: 0 },
                 ..task
             },
@@ -142,7 +142,7 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
     let layout = Layout::new(&task, &options).unwrap();
     for seed_count in [0, 3, 5, 8] {
         assert_eq!(
-            Round::new(&layout, seed_count, &[0; 32], &[0; 32]),
+            RoundParameters::new(&layout, seed_count, &[0; 32], &[0; 32]),
             Err(LayoutError::SeedCount(seed_count))
         );
     }

@@ -328,7 +328,7 @@ fn a_proof_fails_for_another_device_envelope_descriptor_model_or_layout() {
         (other_layout, 7, 8),
     ]
     .map(|(layout, descriptor, model)| {
-        Round::new(&layout, 4, &[descriptor; 32], &[model; 32]).unwrap()
+        RoundParameters::new(&layout, 4, &[descriptor; 32], &[model; 32]).unwrap()
     });
     let other_ids = [
         UploadId::new(&fixture.round, &[1], &digest),

@@ -7,7 +7,7 @@ use crate::format3::*;
 const LEVEL: u32 = 2;
 
 fn create_rotation(dimension: usize, key: u8) -> (Layout, Rotation) {
-    let task = Task {
+    let task = TaskShape {
         dimension,
         max_clients: 40_000,
         value_range: ValueRange::Floats { level: LEVEL },

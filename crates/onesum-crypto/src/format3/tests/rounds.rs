@@ -96,7 +96,7 @@ fn floats_with_scalars_and_carries_sum_exactly() {
         },
     ] {
         let layout = Layout::new(
-            &Task {
+            &TaskShape {
                 dimension: 150_000,
                 max_clients: 40_000,
                 value_range,
@@ -135,7 +135,7 @@ fn floats_with_scalars_and_carries_sum_exactly() {
 /// No device can find a proof for them, so only the mask is applied.
 #[test]
 fn max_clients_members_with_three_times_each_bound_sum_exactly() {
-    let floats = Task {
+    let floats = TaskShape {
         dimension: 700_000,
         max_clients: 40_000,
         value_range: ValueRange::Floats { level: 2 },
@@ -161,7 +161,7 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
     ] {
         let layout = create_layout(&task, degree, permits_carry_code, None);
         let (round, mut rng) = (
-            Round::new(&layout, 4, &[1; 32], &[2; 32]).unwrap(),
+            RoundParameters::new(&layout, 4, &[1; 32], &[2; 32]).unwrap(),
             StdRng::seed_from_u64(1),
         );
         let spread_norm =
@@ -278,7 +278,7 @@ fn invalid_updates_are_refused_before_any_commitment() {
     let mut values = vec![0; fixture.values.len()];
     assert!(matches!(
         get_error(&values[1..], &[]),
-        Some(UpdateError::Shape(crate::UpdateError::Length { .. }))
+        Some(UpdateError::Shape(crate::shape::UpdateError::Length { .. }))
     ));
     assert_eq!(
         get_error(&values, &[1]),
@@ -299,7 +299,7 @@ fn invalid_updates_are_refused_before_any_commitment() {
     values[1] = 1 << 19;
     assert!(matches!(
         get_error(&values, &[]),
-        Some(UpdateError::Shape(crate::UpdateError::Range {
+        Some(UpdateError::Shape(crate::shape::UpdateError::Range {
             index: 1,
             ..
         }))

@@ -271,7 +271,8 @@ fn an_envelope_opens_only_for_its_round_model_device_sender_and_recipient() {
     assert!(context.open_seeds(key, envelope, 3).is_ok());
     let other_members = [(0, 8, 0), (7, 0, 0), (7, 8, 1)].map(|(descriptor, model, device)| {
         let round =
-            Round::new(&dealing.fixture.layout, 4, &[descriptor; 32], &[model; 32]).unwrap();
+            RoundParameters::new(&dealing.fixture.layout, 4, &[descriptor; 32], &[model; 32])
+                .unwrap();
         EnvelopeContext {
             member_digest: UploadId::new(&round, &[device], &[0; 32]).member_digest,
             ..context
@@ -323,7 +324,7 @@ fn seeds_of_another_replica_round_or_upload_are_neither_summed_nor_checked() {
         &dealing.fixture,
         dealing.fixture.open_seeds(&dealing.upload, 0),
     );
-    let other_round = Round::new(&fixture.layout, 4, &[0; 32], &[0; 32]).unwrap();
+    let other_round = RoundParameters::new(&fixture.layout, 4, &[0; 32], &[0; 32]).unwrap();
     for mut sum in [
         ReplicaSum::new(&fixture.round, 1).unwrap(),
         ReplicaSum::new(&other_round, 0).unwrap(),
@@ -356,7 +357,7 @@ fn with_constant_randomness_each_input_changes_every_seed() {
         fixture.commit_values(&other_values),
     );
     let [other_descriptor, other_model] = [(0, 8), (7, 0)].map(|(descriptor, model)| {
-        Round::new(&fixture.layout, 4, &[descriptor; 32], &[model; 32]).unwrap()
+        RoundParameters::new(&fixture.layout, 4, &[descriptor; 32], &[model; 32]).unwrap()
     });
     let (round, keys) = (&fixture.round, &fixture.round_keys[..]);
     let inputs = [
