@@ -1,12 +1,14 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
 use onesum_protocol::{Digest, ModelDigest, Outcome, RoundNumber, Task, Verdict};
-use onesum_storage::{BlobName, CheckpointLocation, Holders};
+use onesum_storage::{BlobError, BlobName, CheckpointLocation, CheckpointStore, Holders};
 
-use crate::ledger::{Checkpoint, Head, ProcessId, RangeRecord};
+use crate::ledger::{AcceptedCommit, Checkpoint, Head, ProcessId, RangeRecord, RoundLog};
 
 /// Running sums of rounds without an outcome.
 pub const CHECKPOINTS: &str = "checkpoints";
+/// The certified batches and forwarded envelopes of rounds without an outcome.
+pub const BATCHES: &str = "batches";
 /// Sums, member lists and published models, kept for `retained_rounds`.
 pub const RESULTS: &str = "results";
 /// Outcome certificates.
@@ -15,7 +17,7 @@ pub const OUTCOMES: &str = "outcomes";
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
 pub(crate) const OUTCOME_GROUP_SIZE: u64 = 1_000;
 
-/// Names the directory of `round` under [`CHECKPOINTS`] or [`RESULTS`].
+/// Names the directory of `round` under [`CHECKPOINTS`], [`BATCHES`] or [`RESULTS`].
 pub fn build_round_directory(kind: &str, round: RoundNumber) -> String {
     format!("{kind}/{round}")
 }
@@ -43,6 +45,44 @@ pub fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> Checkpoi
     };
     let holders = Holders(checkpoint.holder_ids);
     CheckpointLocation { name, holders }
+}
+
+/// Names the directory of the certified batches that are stored with the checkpoint of `attempt`.
+pub fn build_batch_directory(round: RoundNumber, process: ProcessId, attempt: u64) -> String {
+    format!(
+        "{}/{process}-{attempt}",
+        build_round_directory(BATCHES, round)
+    )
+}
+
+/// Returns the name and the holders of the certified batches of `commit`.
+pub fn locate_batch_file(round: RoundNumber, commit: &AcceptedCommit) -> CheckpointLocation {
+    let name = BlobName {
+        directory: build_batch_directory(round, commit.process, commit.attempt),
+        digest: commit.batch_file.digest.0,
+    };
+    let holders = Holders(commit.batch_file.holder_ids);
+    CheckpointLocation { name, holders }
+}
+
+/// Names the directory of the envelopes that replicas have forwarded in `round`. No record of the
+/// ledger names them, so that a restore of the ledger loses none.
+pub fn build_envelope_directory(round: RoundNumber) -> String {
+    build_round_directory(BATCHES, round) + "/envelopes"
+}
+
+/// Locates every blob that the round of `log` needs until its outcome: the latest checkpoints, the
+/// certified batches and the forwarded envelopes.
+pub async fn list_round_blobs(
+    store: &CheckpointStore,
+    log: &RoundLog,
+) -> Result<Vec<CheckpointLocation>, BlobError> {
+    let round = log.round();
+    let envelope_names = store.list(&build_envelope_directory(round)).await?;
+    let checkpoints = (log.list_checkpoints().into_iter()).map(|one| locate_checkpoint(round, one));
+    let batch_files = (log.list_commits().into_iter()).map(|one| locate_batch_file(round, &one));
+    let envelopes = envelope_names.into_iter().map(Into::into);
+    Ok(checkpoints.chain(batch_files).chain(envelopes).collect())
 }
 
 /// Names the directory of the sum of one range of all checkpoints of `round`.

@@ -40,17 +40,17 @@ pub use epochs::{build_epoch_start, build_ledger_start, load_epochs};
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub use map::read_map;
-pub use migration::{BatchV1, LineageV1, LineageV2, Refusals};
+pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{
-    Batch, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord, ProcessId,
-    RangeRecord,
+    Batch, BatchFile, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord,
+    ProcessId, RangeRecord,
 };
 pub use records::{LeaseRecord, RoundModel, Schedule};
 pub use replica_records::UnconfirmedStart;
 pub use replicas::read_ratchet_id;
 pub use retention::Retention;
 pub use revocations::{Revocations, read_revoked_devices, read_shards};
-pub use round_log::{BatchStatus, Extent, RoundLog, matches_watermark};
+pub use round_log::{AcceptedCommit, BatchStatus, Extent, RoundLog, matches_watermark};
 pub use round_records::{
     delete_finished_round, delete_refusals, has_abort_request, read_announcement,
     read_range_records, read_refusals,

@@ -107,7 +107,7 @@ impl Document for NodeRecord {
     const VERSION: u8 = 2;
 }
 
-/// The stores that acknowledged a blob. Release 0.2 recorded none.
+/// The stores that acknowledged a blob.
 pub type HolderIds = [Option<u16>; 2];
 
 /// A stored running sum: every masked update that one process committed in one round, up to a batch.
@@ -117,6 +117,15 @@ pub struct Checkpoint {
     pub process: ProcessId,
     /// Distinguishes the checkpoints of one process.
     pub attempt: u64,
+    /// The digest of the blob.
+    pub digest: Digest,
+    /// The stores that hold the blob.
+    pub holder_ids: HolderIds,
+}
+
+/// The certified batches of one commit, as one blob beside its checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchFile {
     /// The digest of the blob.
     pub digest: Digest,
     /// The stores that hold the blob.
@@ -151,7 +160,7 @@ pub struct Batch {
 impl Document for Batch {
     const NAME: &'static str = "batch record";
     const MAGIC: [u8; 4] = *b"1SLB";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// Entries, and the checkpoint that includes them and supersedes its process's previous one.
@@ -159,7 +168,9 @@ impl Document for Batch {
 pub struct NewMembers {
     /// The running sum with the updates of `entries`.
     pub checkpoint: Checkpoint,
-    /// The new members, in log order.
+    /// The certificates, headers and envelopes of `entries`, from which the replicas are fed.
+    pub batch_file: BatchFile,
+    /// The new members, in log order, which is that of their certified batches.
     pub entries: Vec<Entry>,
 }
 

@@ -3,11 +3,12 @@
 //! Each process appends under its own keys, so appends never contend. The log is all of those
 //! records in the order of their ledger versions. A device's first verdict stands: a batch with an
 //! earlier member or a refused device is void, and so is one that would exceed `max_clients`. Every
-//! reader skips its entries and its checkpoint. Its refusals stand, except those of members.
+//! reader skips its entries and its blobs. Its refusals stand, except those of members.
 //!
 //! Invariant: the copy is a prefix of the ledger's log, so all copies agree on which batches are void.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
@@ -17,9 +18,8 @@ use onesum_storage::{Ledger, Record, Transaction, Version};
 use parking_lot::Mutex;
 
 use super::keys;
-use super::migration::{BatchV1, Refusals};
-use super::records::{Batch, Checkpoint, CoveredPrefix, ProcessId};
-use super::versioned::{Versioned, decode_migrated};
+use super::records::{Batch, BatchFile, Checkpoint, CoveredPrefix, ProcessId};
+use super::versioned::Versioned;
 use crate::error::{Result, StateError};
 
 const REFUSAL_CHAIN_CONTEXT: &str = "onesum v4 refusal chain";
@@ -42,6 +42,19 @@ pub enum BatchStatus {
     Accepted,
     /// It is in the log, but its entries and its checkpoint have no effect. This is final.
     Void,
+}
+
+/// A record of the log that added members.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedCommit {
+    /// The indexes of its members in the round's list.
+    pub member_indexes: Range<u32>,
+    /// The process that appended the record.
+    pub process: ProcessId,
+    /// That of its checkpoint.
+    pub attempt: u64,
+    /// Its certified batches. Unlike the checkpoint, they are needed until the outcome.
+    pub batch_file: BatchFile,
 }
 
 /// How much of a log a watermark covers. A greater extent includes a lesser one.
@@ -77,6 +90,7 @@ struct LogState {
     /// The key and version of each record, in order.
     records: Vec<(String, Version)>,
     writers: BTreeMap<ProcessId, WriterState>,
+    commits: Vec<AcceptedCommit>,
     /// Each refused device's first confirmed refusal, or else its first. The extent is the least that
     /// excludes the device.
     refusals: BTreeMap<DeviceId, (RefusedUpload, Extent)>,
@@ -213,6 +227,18 @@ impl RoundLog {
         by_version.into_values().rev().collect()
     }
 
+    /// Lists the records that added members, in log order.
+    pub fn list_commits(&self) -> Vec<AcceptedCommit> {
+        self.state.lock().commits.clone()
+    }
+
+    /// Returns the record that added the member at `member_index`.
+    pub fn find_commit(&self, member_index: u32) -> Option<AcceptedCommit> {
+        let commits = &self.state.lock().commits;
+        let index = commits.partition_point(|commit| commit.member_indexes.end <= member_index);
+        commits.get(index).cloned()
+    }
+
     /// Returns why the device's upload was refused, and the least extent that excludes the device.
     pub fn find_refusal(&self, device_id: DeviceId) -> Option<(RefusalReason, Extent)> {
         let (refusal, extent) = *self.state.lock().refusals.get(&device_id)?;
@@ -280,10 +306,7 @@ impl RoundLog {
         {
             return Ok(());
         }
-        let batch = match Refusals::from_bytes(&record.value) {
-            Ok(refusals) => refusals.into(),
-            Err(_) => decode_migrated::<BatchV1, Batch>(&record)?.value,
-        };
+        let batch: Batch = Versioned::decode(&record)?.value;
         let is_void = (batch.members.as_ref()).is_some_and(|new| !self.can_accept(&new.entries));
         let mut state = self.state.lock();
         let writer = state.writers.entry(batch.process).or_default();
@@ -292,6 +315,12 @@ impl RoundLog {
         if let Some(new) = batch.members.filter(|_| !is_void) {
             writer.last_accepted_checkpoint = Some((record.version, new.checkpoint));
             let mut members = self.members.write();
+            state.commits.push(AcceptedCommit {
+                member_indexes: members.count()..members.count() + new.entries.len() as u32,
+                process: batch.process,
+                attempt: new.checkpoint.attempt,
+                batch_file: new.batch_file,
+            });
             (new.entries.into_iter())
                 .try_for_each(|entry| members.push(entry))
                 .map_err(|error| StateError::CorruptRecord {

@@ -5,7 +5,7 @@
 //! The holders that it returns only save requests: a read goes on through every other store, so it
 //! also finds a copy that a repair wrote, or that an earlier release placed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -205,13 +205,39 @@ impl CheckpointStore {
 
     /// Returns the names in `directory` and below it, in all stores that answer promptly.
     pub async fn list(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
+        Ok(self.list_copies(directory).await?.into_keys().collect())
+    }
+
+    /// Returns the names of [`Self::list`] whose listed copies, on stores that work and are not
+    /// draining, would not satisfy a put. It takes one request for each store, however many blobs there are.
+    pub async fn list_underreplicated(&self, directory: &str) -> Result<Vec<BlobName>, BlobError> {
+        let (mut copies, stores) = (self.list_copies(directory).await?, self.0.get_list()?);
+        copies.retain(|_, holders| {
+            holders.retain(|client| !client.is_failing() && !stores.is_draining(client));
+            let zones = Vec::from_iter(holders.iter().map(|client| &client.zone));
+            !stores.checkpoint_requirement.is_met(&zones)
+        });
+        Ok(copies.into_keys().collect())
+    }
+
+    /// Returns the stores that list each name.
+    async fn list_copies(
+        &self,
+        directory: &str,
+    ) -> Result<BTreeMap<BlobName, Vec<Arc<StoreClient>>>, BlobError> {
         let directory = parse_list_directory(directory)?;
         let mut listings = FanOut::start_all(self.0.get_list()?.clients.clone(), |client| {
             client.list(directory.to_owned())
         });
         listings.wait_for_successes(1).await?;
         listings.wait_for_remaining().await;
-        Ok((listings.successes.into_iter().flat_map(|(_, names)| names)).collect())
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for (client, names) in listings.successes {
+            for name in names {
+                copies.entry(name).or_default().push(Arc::clone(&client));
+            }
+        }
+        Ok(copies)
     }
 
     /// Deletes the blobs in `directory` that are `is_obsolete`, from each store that lists them, however
@@ -256,6 +282,14 @@ impl CheckpointStore {
             self.0.sort_for_reading(clients);
         }
         Ok(sources)
+    }
+}
+
+impl From<BlobName> for CheckpointLocation {
+    /// Names no holder, as for a blob that a listing found.
+    fn from(name: BlobName) -> Self {
+        let holders = Holders::default();
+        Self { name, holders }
     }
 }
 
