@@ -61,3 +61,12 @@ impl<T> Drop for Buffer<T> {
         zeroize::optimization_barrier(self.bytes.as_slice());
     }
 }
+
+/// Collects secret `items` into memory that is erased on drop, without an intermediate allocation.
+pub(crate) fn collect_buffer<T: Pod>(items: impl ExactSizeIterator<Item = T>) -> Buffer<T> {
+    let mut buffer = Buffer::new(items.len());
+    for (element, item) in buffer.iter_mut().zip(items) {
+        *element = item;
+    }
+    buffer
+}

@@ -10,9 +10,8 @@ use zeroize::Zeroizing;
 
 use crate::buffer::Buffer;
 use crate::constant_time::{compute_square_root, declassify_choice, find_largest, is_less};
-use crate::keystream::{Keystream, derive_digest};
-use crate::layout::Layout;
-use crate::shape::UpdateError;
+use crate::errors::UpdateError;
+use crate::keystream::Keystream;
 use crate::simd::dispatch;
 
 /// The fractional bits of a scale. A norm is below 2^44, so the scale of a bound of 1 keeps 19 bits.
@@ -25,82 +24,35 @@ const DITHER_BITS: u32 = 32;
 /// `sqrt(dimension) / 2^SEARCH_BITS` at most.
 const SEARCH_BITS: u32 = 10;
 
-/// An update that fits a layout, and whose norm is within the layout's bound.
-pub struct ClippedUpdate<'a> {
-    pub(crate) layout: Layout,
-    input: &'a [i32],
-    /// Replaces `input` if any update can exceed the layout's bound, whether or not this one does.
-    scaled: Option<Buffer<i32>>,
-    is_clipped: Choice,
+/// Scales the `values` outside the disjoint `exact_ranges` down if the norm of all exceeds
+/// `norm_bound`, and returns whether it did. Refusing them instead would reveal one bit, so report
+/// the result only to the local caller. The time does not depend on valid values.
+///
+/// `rounding_key` must be secret: predictable rounding errors would mark the update in a sum.
+pub fn clip_update(
+    values: &mut [i32],
+    exact_ranges: &[Range<usize>],
+    norm_bound: u64,
+    rounding_key: &[u8; 32],
+) -> Result<bool, UpdateError> {
+    let clipper = Clipper::new(values, exact_ranges, norm_bound)?;
+    let (scaled, is_clipped) = (clipper.scale_update(rounding_key), clipper.is_clipped());
+    values.copy_from_slice(&scaled[..values.len()]);
+    Ok(is_clipped.into())
 }
 
-impl<'a> ClippedUpdate<'a> {
-    /// Checks `values`, and scales those outside the disjoint `exact_ranges` if the norm of all
-    /// exceeds the bound. Refusing them instead would reveal one bit. The time does not depend on
-    /// valid values.
-    ///
-    /// `rounding_key` must be secret: predictable rounding errors would mark the update in a sum.
-    pub fn new(
-        layout: &Layout,
-        values: &'a [i32],
-        exact_ranges: &[Range<usize>],
-        rounding_key: &[u8; 32],
-    ) -> Result<Self, UpdateError> {
-        let clipper = Clipper::new(layout, values, exact_ranges)?;
-        Ok(Self {
-            layout: *layout,
-            input: values,
-            scaled: (clipper.as_ref()).map(|clipper| clipper.scale_update(rounding_key)),
-            is_clipped: clipper.map_or(0.into(), |clipper| clipper.is_clipped()),
-        })
-    }
-
-    /// Returns the error or the [`Self::is_clipped`] of [`Self::new`], in one pass.
-    pub fn check(
-        layout: &Layout,
-        values: &[i32],
-        exact_ranges: &[Range<usize>],
-    ) -> Result<bool, UpdateError> {
-        let clipper = Clipper::new(layout, values, exact_ranges)?;
-        Ok(clipper.is_some_and(|clipper| clipper.is_clipped().into()))
-    }
-
-    /// Whether the norm exceeded the bound. It is secret: report it only to the local caller.
-    pub fn is_clipped(&self) -> bool {
-        self.is_clipped.into()
-    }
-
-    /// The values that enter the sum.
-    pub fn values(&self) -> &[i32] {
-        (self.scaled.as_ref()).map_or(self.input, |scaled| &scaled[..self.input.len()])
-    }
-
-    /// Derives the key material of one attempt's encapsulation from fresh `randomness`.
-    ///
-    /// It hashes the values, so that two updates get different seeds even if `randomness` repeats.
-    pub fn derive_key_material(
-        &self,
-        randomness: &[u8; 32],
-        attempt_index: u32,
-    ) -> Zeroizing<[u8; 32]> {
-        let parts = [
-            bytemuck::cast_slice(self.values()),
-            randomness.as_slice(),
-            &attempt_index.to_le_bytes(),
-        ];
-        derive_digest("onesum v2 encapsulation key material", &parts).into()
-    }
-
-    /// Writes the values from index `start`, and zeros past the end.
-    pub(crate) fn read_values(&self, start: usize, output: &mut [i64]) {
-        let values = self.values().get(start..).unwrap_or_default();
-        let (output, padding) = output.split_at_mut(values.len().min(output.len()));
-        dispatch!(|_simd| widen_values(values, output));
-        padding.fill(0);
-    }
+/// Returns what [`clip_update`] would, in one pass.
+pub fn check_norm(
+    values: &[i32],
+    exact_ranges: &[Range<usize>],
+    norm_bound: u64,
+) -> Result<bool, UpdateError> {
+    Ok(Clipper::new(values, exact_ranges, norm_bound)?
+        .is_clipped()
+        .into())
 }
 
-/// A valid update of a layout with a bound.
+/// An update whose exact values fit the bound.
 struct Clipper<'a> {
     values: &'a [i32],
     exact_ranges: &'a [Range<usize>],
@@ -113,16 +65,11 @@ struct Clipper<'a> {
 }
 
 impl<'a> Clipper<'a> {
-    /// Checks `values`, and returns `None` if no update can exceed the bound of `layout`.
     fn new(
-        layout: &Layout,
         values: &'a [i32],
         exact_ranges: &'a [Range<usize>],
-    ) -> Result<Option<Self>, UpdateError> {
-        layout.check_update(values)?;
-        let Some(norm_bound) = layout.clipping_bound() else {
-            return Ok(None);
-        };
+        norm_bound: u64,
+    ) -> Result<Self, UpdateError> {
         let sum_ranges = |ranges: &[Range<usize>]| -> u128 {
             let slices = ranges.iter().map(|range| &values[range.clone()]);
             slices.map(sum_squares).sum()
@@ -132,13 +79,13 @@ impl<'a> Clipper<'a> {
             return Err(UpdateError::ExactNorm { norm_bound });
         }
         let scaled_ranges = complement_ranges(exact_ranges, values.len());
-        Ok(Some(Self {
+        Ok(Self {
             values,
             exact_ranges,
             squared_norm: sum_ranges(&scaled_ranges).into(),
             squared_bound: (squared_bound - exact_sum).into(),
             scaled_ranges,
-        }))
+        })
     }
 
     fn is_clipped(&self) -> Choice {
@@ -245,17 +192,4 @@ fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
     let magnitude = u64::from(value.unsigned_abs());
     let product = magnitude * high + ((magnitude * low) >> LOW_BITS);
     ((product + u64::from(dither.cast_unsigned())) >> DITHER_BITS) as u32
-}
-
-/// Scales `values` down if their norm exceeds `norm_bound`, in the same time as if it does not.
-pub(crate) fn clip_values(values: &mut [i32], norm_bound: u64, rounding_key: &[u8; 32]) {
-    let clipper = Clipper {
-        values,
-        exact_ranges: &[],
-        scaled_ranges: complement_ranges(&[], values.len()),
-        squared_norm: sum_squares(values).into(),
-        squared_bound: u128::from(norm_bound).pow(2).into(),
-    };
-    let scaled = clipper.scale_update(rounding_key);
-    values.copy_from_slice(&scaled[..values.len()]);
 }

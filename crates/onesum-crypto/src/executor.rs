@@ -1,10 +1,14 @@
-//! Runs independent jobs on the calling thread or on rayon's pool, with the same results.
+//! Runs independent jobs on one thread or on several, with the same results.
 
-use std::ops::Range;
+use std::num::NonZeroUsize;
+use std::sync::{Mutex, PoisonError};
+use std::thread;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Executor {
     CurrentThread,
+    /// Threads that end with the call, so a process that forks or has no pool can use them.
+    ScopedThreads(NonZeroUsize),
     #[cfg(feature = "parallel")]
     ThreadPool,
     /// The pool, for work that is divided into at most this many jobs.
@@ -22,7 +26,7 @@ impl Executor {
     #[cfg_attr(not(feature = "parallel"), expect(unused_variables))]
     pub fn limit_job_count(self, job_count: usize) -> Self {
         match self {
-            Self::CurrentThread => self,
+            Self::CurrentThread | Self::ScopedThreads(_) => self,
             #[cfg(feature = "parallel")]
             Self::ThreadPool | Self::NarrowPool(_) => {
                 Self::NarrowPool(job_count.min(MAX_JOB_COUNT))
@@ -31,39 +35,14 @@ impl Executor {
     }
 
     /// Returns how many of `item_count` items each job takes: at least `min_length` on a pool.
-    #[cfg_attr(not(feature = "parallel"), expect(unused_variables))]
     pub fn get_job_length(self, item_count: usize, min_length: usize) -> usize {
         match self {
             Self::CurrentThread => item_count,
+            Self::ScopedThreads(count) => item_count.div_ceil(count.get()).max(min_length),
             #[cfg(feature = "parallel")]
             Self::ThreadPool => item_count.div_ceil(MAX_JOB_COUNT).max(min_length),
             #[cfg(feature = "parallel")]
             Self::NarrowPool(job_count) => item_count.div_ceil(job_count).max(min_length),
-        }
-    }
-
-    /// Divides `0..item_count` into one range for each job.
-    pub fn split_range(
-        self,
-        item_count: usize,
-        min_length: usize,
-    ) -> impl Iterator<Item = Range<usize>> {
-        let length = self.get_job_length(item_count, min_length);
-        (0..item_count)
-            .step_by(length)
-            .map(move |start| start..item_count.min(start + length))
-    }
-
-    /// Runs two jobs, at once on a pool.
-    pub fn run_pair<A: Send, B: Send>(
-        self,
-        first: impl FnOnce() -> A + Send,
-        second: impl FnOnce() -> B + Send,
-    ) -> (A, B) {
-        match self {
-            Self::CurrentThread => (first(), second()),
-            #[cfg(feature = "parallel")]
-            Self::ThreadPool | Self::NarrowPool(_) => rayon::join(first, second),
         }
     }
 
@@ -75,6 +54,7 @@ impl Executor {
     ) -> Vec<R> {
         match self {
             Self::CurrentThread => jobs.map(run_job).collect(),
+            Self::ScopedThreads(count) => run_on_threads(count, jobs.collect(), run_job),
             #[cfg(feature = "parallel")]
             Self::ThreadPool | Self::NarrowPool(_) => {
                 use rayon::prelude::*;
@@ -86,4 +66,29 @@ impl Executor {
             }
         }
     }
+}
+
+/// The calling thread takes part, so it finishes the jobs even if no other thread can be started.
+fn run_on_threads<J: Send, R: Send>(
+    thread_count: NonZeroUsize,
+    jobs: Vec<J>,
+    run_job: impl Fn(J) -> R + Sync,
+) -> Vec<R> {
+    let mut results = Vec::from_iter(jobs.iter().map(|_| None));
+    let thread_count = thread_count.get().min(jobs.len());
+    let queue = Mutex::new(jobs.into_iter().zip(&mut results));
+    let take_job = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
+    let drain_queue = || {
+        while let Some((job, result)) = take_job() {
+            *result = Some(run_job(job));
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 1..thread_count {
+            let _ = thread::Builder::new().spawn_scoped(scope, drain_queue);
+        }
+        drain_queue();
+    });
+    drop(queue);
+    results.into_iter().flatten().collect()
 }

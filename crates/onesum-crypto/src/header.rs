@@ -1,85 +1,69 @@
-//! The start of a body: the digests of its two other parts, and a tag that binds them to one seed.
+//! The digests that fix an upload before its first challenge. They outlive the proof.
 
-use crate::key::Seed;
+use crate::errors::Rejection;
 use crate::keystream::derive_digest;
-use crate::layout::Layout;
-use crate::round::UploadId;
+use crate::round::{RoundParameters, UploadId};
 
-/// The first bytes of a body. They are all that the enclave needs of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The digests of an upload's seeds, of its body and of its row commitments.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
-    pub(crate) masked_digest: [u8; 32],
-    pub(crate) proof_digest: [u8; 32],
-    pub(crate) tag: [u8; 32],
+    pub(crate) id: UploadId,
+    pub(crate) seed_digests: Vec<[u8; 32]>,
+    pub(crate) body_digest: [u8; 32],
+    pub(crate) commitments_digest: [u8; 32],
 }
 
 impl Header {
     /// The size of the encoding in bytes.
-    pub const SIZE: usize = 96;
+    pub fn get_encoded_size(round: &RoundParameters) -> usize {
+        32 * (round.seed_count + 2)
+    }
 
-    /// Decodes a header. Only the enclave can check its tag.
-    pub fn from_bytes(bytes: &[u8; Self::SIZE]) -> Self {
-        let [masked_digest, proof_digest, tag] = bytemuck::cast(*bytes);
-        Self {
-            masked_digest,
-            proof_digest,
-            tag,
-        }
+    /// The upload's id.
+    pub fn id(&self) -> &UploadId {
+        &self.id
+    }
+
+    /// Decodes a stored header, and requires it to be the one whose digest the device signed.
+    pub fn from_bytes(
+        id: &UploadId,
+        bytes: &[u8],
+        signed_digest: &[u8; 32],
+    ) -> Result<Self, Rejection> {
+        let ([seed_digests @ .., body_digest, commitments_digest], []) = bytes.as_chunks() else {
+            return Err(Rejection::Damaged);
+        };
+        let header = Self {
+            id: *id,
+            seed_digests: seed_digests.to_vec(),
+            body_digest: *body_digest,
+            commitments_digest: *commitments_digest,
+        };
+        let is_signed =
+            seed_digests.len() == id.round.seed_count && header.compute_digest() == *signed_digest;
+        is_signed.then_some(header).ok_or(Rejection::Damaged)
     }
 
     /// Encodes the header.
-    pub fn to_bytes(&self) -> [u8; Self::SIZE] {
-        bytemuck::cast([self.masked_digest, self.proof_digest, self.tag])
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [
+            self.seed_digests.as_flattened(),
+            &self.body_digest,
+            &self.commitments_digest,
+        ]
+        .concat()
     }
 
-    /// Returns the digest that a device signs. It covers the whole body.
-    pub fn compute_body_digest(&self) -> [u8; 32] {
-        derive_digest("onesum v2 body digest", &[&self.to_bytes()])
-    }
-
-    pub(crate) fn new(
-        seed: &Seed,
-        id: &UploadId,
-        masked_digest: [u8; 32],
-        proof_digest: [u8; 32],
-    ) -> Self {
-        let tag = derive_digest(
-            "onesum v2 header tag",
-            &[&seed.0, &id.0, &masked_digest, &proof_digest],
-        );
-        Self {
-            masked_digest,
-            proof_digest,
-            tag,
-        }
+    /// Returns the digest that the device's entry signs. It covers the [`UploadId`].
+    pub fn compute_digest(&self) -> [u8; 32] {
+        derive_digest("onesum v3 header", &[&self.id.digest, &self.to_bytes()])
     }
 }
 
-/// Whether `body` is the one that `body_digest` covers, for a device that has stored its upload.
-pub fn is_body_intact(layout: &Layout, body: &[u8], body_digest: &[u8; 32]) -> bool {
-    let Some((header, rest)) = body
-        .split_first_chunk()
-        .filter(|_| body.len() == layout.upload_size())
-    else {
-        return false;
-    };
-    let header = Header::from_bytes(header);
-    let (masked, proof) = rest.split_at(rest.len() - layout.proof_size());
-    header.compute_body_digest() == *body_digest
-        && create_masked_hasher().update(masked).finalize() == header.masked_digest
-        && compute_proof_digest(layout, proof) == header.proof_digest
+pub(crate) fn create_body_hasher() -> blake3::Hasher {
+    blake3::Hasher::new_derive_key("onesum v3 body")
 }
 
-/// Starts the digest of `y`. Zeros replace the header, so that a body's aligned chunks are whole
-/// subtrees of the hash.
-pub(crate) fn create_masked_hasher() -> blake3::Hasher {
-    let mut hasher = blake3::Hasher::new_derive_key("onesum v2 masked digest");
-    hasher.update(&[0; Header::SIZE]);
-    hasher
-}
-
-/// Returns the digest of `w`, `p` and the padded `h`.
-pub(crate) fn compute_proof_digest(layout: &Layout, proof: &[u8]) -> [u8; 32] {
-    let padding = vec![0; layout.hash_padding_size()];
-    derive_digest("onesum v2 proof digest", &[proof, &padding])
+pub(crate) fn compute_commitments_digest(commitments: &[u8]) -> [u8; 32] {
+    derive_digest("onesum v3 row commitments", &[commitments])
 }

@@ -5,6 +5,9 @@ use aes::cipher::{KeyIvInit, StreamCipher};
 use bytemuck::Pod;
 use zeroize::Zeroizing;
 
+use crate::constant_time::classify;
+use crate::errors::RandomnessError;
+
 /// Returns BLAKE3 `derive_key(label, concatenation of parts)`, and erases the hasher.
 pub(crate) fn derive_digest(label: &str, parts: &[&[u8]]) -> [u8; 32] {
     let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(label));
@@ -29,4 +32,12 @@ impl Keystream {
     pub fn fill<T: Pod>(&mut self, values: &mut [T]) {
         self.0.write_keystream(bytemuck::cast_slice_mut(values));
     }
+}
+
+/// Private weights come from here and never from a caller, who might pass on a value of the aggregator's.
+pub(crate) fn draw_randomness() -> Result<Zeroizing<[u8; 32]>, RandomnessError> {
+    let mut randomness = Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *randomness).map_err(RandomnessError)?;
+    classify(&mut *randomness);
+    Ok(randomness)
 }

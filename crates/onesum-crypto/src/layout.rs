@@ -1,309 +1,452 @@
-//! Selects the packing of a task, and derives every size and bound from it.
-//!
-//! Selection uses only integers, so every implementation selects the same layout. The symbols are
-//! those of `docs/cryptography.md`, and `scripts/layouts.py` checks the inequalities between them.
+//! The sizes that a task fixes, and the rule that selects them. `scripts/format3_layouts.py` has the
+//! same rule, and checks every inequality that soundness needs.
 
 use num_bigint::BigUint;
 
-use crate::header::Header;
-use crate::prime::{PRIME_COUNT, PRIMES, Prime};
-use crate::projection::PROJECTION_LENGTH;
-use crate::ring::{DEGREE, HASH_BITS};
+use crate::cache::Cache;
+use crate::carry::compute_encoded_size;
+use crate::errors::LayoutError;
+use crate::prime::Prime;
+use crate::proof::compute_proof_size;
+use crate::ring::Degree;
 use crate::sampling::BINOMIAL_BITS;
-use crate::scalar::SCALAR_SIZE;
-use crate::shape::{LayoutError, Shape, UpdateError};
+use crate::shape::Shape;
 use crate::tile::{RESIDUE_BITS, TILE_LENGTH, TILE_SIZE};
 
-/// The smallest permitted `max_clients`. The proof's soundness needs the guard bits that it implies.
-pub const MIN_CLIENTS: u32 = 1_000;
+pub(crate) const MIN_ROW_LENGTH: usize = 32;
+pub(crate) const MAX_ROW_LENGTH: usize = 2048;
+pub(crate) const MAX_LEVEL: u32 = 1 << 20;
 
-/// The validated parameters of a task, and the packing that follows from them.
+/// An accepted run has a norm below this many times its bound.
+pub(crate) const SLACK: u64 = 3;
+
+/// The bits of a scalar that slots may fill.
+const PACKED_SCALAR_BITS: u32 = 250;
+
+const MIN_SLOT_BITS: u32 = 11;
+const MAX_SLOT_BITS: u32 = 63;
+
+/// With fewer symbols, the entries of `C` are not independent enough for its tail bound.
+const MIN_SYNDROME_LENGTH: u128 = 128;
+
+/// Sizes are compared at this `seed_count`, so that a task keeps its layout when replicas are added.
+const NOMINAL_SEED_COUNT: usize = 4;
+
+/// The values of an honest update. They determine the bound on each run's norm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueRange {
+    /// Any signed integers of one width.
+    Integers {
+        /// From 2 to 32.
+        value_bits: u32,
+        /// A bound on the norm of the whole update, if it has one. It is proved for each run.
+        norm_bound: Option<u64>,
+    },
+    /// Clipped and rotated floats, and a run of scalars.
+    Floats {
+        /// The root mean square of a value at the clipping norm, in steps.
+        level: u32,
+    },
+    /// Clipped floats with noise, and a run of scalars.
+    NoisyFloats {
+        /// The deviation of one device's noise, in steps.
+        level: u32,
+        /// The square of the clipping norm, in steps.
+        squared_radius: u64,
+    },
+}
+
+/// What the operator chooses about a task's updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskShape {
+    /// The number of values in an update, without its scalars.
+    pub dimension: usize,
+    /// The most members of a round.
+    pub max_clients: u32,
+    /// The range of the values.
+    pub value_range: ValueRange,
+}
+
+/// Choices that change an upload's size and cost, but no promise. The default is the smallest upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LayoutOptions {
+    /// The degree of the ring.
+    pub degree: Degree,
+    /// Whether slots may be narrower than a sum.
+    pub permits_carry_code: bool,
+    /// `None` takes the longest rows whose upload is within 1% of the smallest, since each row
+    /// costs a replica one point.
+    pub row_length: Option<usize>,
+}
+
+impl Default for LayoutOptions {
+    fn default() -> Self {
+        Self {
+            degree: Degree::N32768,
+            permits_carry_code: true,
+            row_length: None,
+        }
+    }
+}
+
+/// How a task's updates are packed, masked and committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub(crate) shape: Shape,
-    norm_bound: Option<u64>,
-    /// `S`.
-    pub(crate) slot_bits: u32,
-    /// `L`, the slots in a coefficient.
-    pub(crate) slot_count: usize,
+    pub(crate) degree: Degree,
+    /// 1 if the last run holds scalars, or 0.
+    pub(crate) scalar_run_count: usize,
     /// `P`.
     pub(crate) prime_count: usize,
+    /// `L`.
+    pub(crate) slot_count: usize,
+    /// `S`.
+    pub(crate) slot_bits: u32,
     /// `B`.
     pub(crate) block_count: usize,
-    /// `W`, a multiple of [`TILE_LENGTH`].
-    pub(crate) block_length: usize,
+    /// `c`.
+    pub(crate) values_per_run: usize,
+    /// `b`.
+    pub(crate) run_bound: u64,
+    /// `T`, or 0 without the carry code.
+    pub(crate) syndrome_length: usize,
+    /// `R`.
+    pub(crate) row_length: usize,
 }
 
 impl Layout {
-    /// Describes sums of up to `max_clients` vectors of `dimension` signed `value_bits`-bit values.
-    ///
-    /// Devices clip their updates to the Euclidean `norm_bound`, and an upload of 2.9 times that
-    /// norm is refused. With `None`, the bound is the norm of the largest update, but only honest
-    /// sums fit: a new task takes [`Self::for_new_task`].
-    pub fn new(
-        dimension: usize,
-        value_bits: u32,
-        max_clients: u32,
-        norm_bound: Option<u64>,
-    ) -> Result<Self, LayoutError> {
-        if max_clients < MIN_CLIENTS {
-            return Err(LayoutError::TooFewClients(max_clients));
+    /// Selects the layout with the smallest upload.
+    pub fn new(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
+        static LAYOUTS: Cache<(TaskShape, LayoutOptions), Result<Layout, LayoutError>> =
+            Cache::new(16);
+        LAYOUTS.get_or_compute((*task, *options), || Self::select_smallest(task, options))
+    }
+
+    fn select_smallest(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
+        task.check_ranges()?;
+        let row_lengths = Vec::from_iter(
+            (MIN_ROW_LENGTH.ilog2()..=MAX_ROW_LENGTH.ilog2())
+                .map(|bits| 1 << bits)
+                .filter(|length| {
+                    options
+                        .row_length
+                        .is_none_or(|required| required == *length)
+                }),
+        );
+        if let Some(row_length) = options.row_length.filter(|_| row_lengths.is_empty()) {
+            return Err(LayoutError::RowLength(row_length));
         }
-        let shape = Shape::new(dimension, value_bits, max_clients)?;
-        let slot_bits = select_slot_bits(&shape, norm_bound)?;
-        let create_candidate = move |prime_count, slot_count: usize| {
-            let block_count = dimension.div_ceil(slot_count * DEGREE);
-            let block_length = dimension
-                .div_ceil(slot_count * block_count)
-                .next_multiple_of(TILE_LENGTH);
-            Self {
-                shape,
-                norm_bound,
-                slot_bits,
-                slot_count,
-                prime_count,
-                block_count,
-                block_length,
-            }
+        let moduli = Vec::from_iter((options.degree.list_primes().iter()).scan(
+            BigUint::from(1_u8),
+            |product, prime| {
+                *product *= prime.value;
+                Some(product.clone())
+            },
+        ));
+        let list_variants = |layout: Self| {
+            row_lengths.iter().map(move |&row_length| Self {
+                row_length,
+                ..layout
+            })
         };
-        let candidates = (2..=PRIME_COUNT).flat_map(|prime_count| {
-            (1..)
-                .map(move |slot_count| create_candidate(prime_count, slot_count))
-                .take_while(Self::is_binding)
-        });
-        // The first minimum has the fewest primes, and then the fewest slots.
-        Ok(candidates
-            .min_by_key(|layout| layout.upload_size() + layout.hash_padding_size())
-            .expect("one slot is binding with ten primes"))
+        let compute_size =
+            |layout: &Self| layout.body_size() + compute_proof_size(layout, NOMINAL_SEED_COUNT);
+        let smallest = (MIN_SLOT_BITS..=MAX_SLOT_BITS)
+            .flat_map(|bits| {
+                (1..=RESIDUE_BITS * moduli.len() as u32 / bits)
+                    .map(move |count| (count as usize, bits))
+            })
+            .filter_map(|(slot_count, slot_bits)| {
+                Self::build_candidate(task, options, &moduli, slot_count, slot_bits)
+            })
+            .flat_map(list_variants)
+            .min_by_key(compute_size)
+            .ok_or(LayoutError::SumWidth)?;
+        let max_size = compute_size(&smallest) + compute_size(&smallest) / 100;
+        Ok(list_variants(smallest)
+            .rfind(|layout| compute_size(layout) <= max_size)
+            .unwrap_or(smallest))
     }
 
-    /// Like [`Self::new`], but the slots hold the sum of any accepted uploads. So a `norm_bound` of
-    /// `None` becomes the norm of the largest update.
-    pub fn for_new_task(
-        dimension: usize,
-        value_bits: u32,
-        max_clients: u32,
-        norm_bound: Option<u64>,
-    ) -> Result<Self, LayoutError> {
-        let bound = Self::new(dimension, value_bits, max_clients, norm_bound)?.value_bound();
-        Self::new(dimension, value_bits, max_clients, Some(bound)).map_err(|error| match error {
-            LayoutError::NormBound { maximum, .. } => LayoutError::NormBoundRequired { maximum },
-            error => error,
-        })
+    /// Returns `None` unless every sum of accepted uploads decodes and opens its commitments.
+    fn build_candidate(
+        task: &TaskShape,
+        options: &LayoutOptions,
+        moduli: &[BigUint],
+        slot_count: usize,
+        slot_bits: u32,
+    ) -> Option<Self> {
+        let scalar_run_count =
+            usize::from(!matches!(task.value_range, ValueRange::Integers { .. }));
+        let min_run_count =
+            task.dimension.div_ceil(options.degree.coefficient_count()) + scalar_run_count;
+        let block_count = min_run_count.div_ceil(slot_count);
+        let values_per_run = task
+            .dimension
+            .div_ceil(slot_count * block_count - scalar_run_count);
+        let run_bound = task.value_range.compute_run_bound(values_per_run);
+        let value_bits = match task.value_range {
+            ValueRange::Integers { value_bits, .. } => value_bits,
+            _ => (run_bound.ilog2() + 2).min(i32::BITS),
+        };
+        let mut layout = Self {
+            shape: Shape {
+                dimension: task.dimension,
+                value_bits,
+                max_clients: task.max_clients,
+            },
+            degree: options.degree,
+            scalar_run_count,
+            prime_count: 0,
+            slot_count,
+            slot_bits,
+            block_count,
+            values_per_run,
+            run_bound,
+            syndrome_length: 0,
+            row_length: MAX_ROW_LENGTH,
+        };
+        let sum_bound = layout.get_sum_bound(task.max_clients);
+        let carry_weight = (2 * u128::from(sum_bound)).pow(2) >> (2 * slot_bits);
+        if carry_weight > 0 {
+            let length = carry_weight.max(MIN_SYNDROME_LENGTH);
+            let max_length = (layout.run_length() / 8)
+                .min(4 * options.degree.coefficient_count() / layout.run_count());
+            layout.syndrome_length = (options.permits_carry_code && length <= max_length as u128)
+                .then_some(length as usize)?;
+        }
+        let noise_scale = BigUint::from(1_u8) << (slot_count * slot_bits as usize);
+        let max_message = &noise_scale
+            * (SLACK * u64::from(task.max_clients) * layout.noise_bound())
+            + (&noise_scale - 1_u8) / ((1_u64 << slot_bits) - 1) * sum_bound;
+        // The margin of 2^-29 is for the decoder's floating-point quotient.
+        let min_modulus = (&max_message + (&max_message >> 29)) * 2_u8;
+        layout.prime_count = (moduli.iter().position(|modulus| min_modulus < *modulus)? + 1).max(2);
+        (layout.commitment_slot_bits() <= MAX_SLOT_BITS).then_some(layout)
     }
 
-    /// The number of values in an update.
+    /// The number of values in an update, without its scalars.
     pub fn dimension(&self) -> usize {
         self.shape.dimension
     }
 
-    /// The number of values including the padding that fills the last coefficients.
-    pub fn padded_dimension(&self) -> usize {
-        self.coefficient_count() * self.slot_count
-    }
-
-    /// The width of a value in bits, including its sign.
+    /// The width of a value in bits, including its sign. For floats, it is the width of `run_bound`.
     pub fn value_bits(&self) -> u32 {
         self.shape.value_bits
     }
 
-    /// The largest number of updates in one sum.
+    /// The most scalars in an update.
+    pub fn scalar_count(&self) -> usize {
+        self.scalar_run_count * self.values_per_run
+    }
+
+    /// The most members of a round.
     pub fn max_clients(&self) -> u32 {
         self.shape.max_clients
     }
 
-    /// The Euclidean norm to which devices clip their updates, if the task has one.
-    pub fn norm_bound(&self) -> Option<u64> {
-        self.norm_bound
+    /// `c`. Each run holds this many consecutive values, and the scalars have a run of their own.
+    pub fn values_per_run(&self) -> usize {
+        self.values_per_run
     }
 
-    /// The norm bound, if it is below the norm of the largest update.
-    pub fn clipping_bound(&self) -> Option<u64> {
-        (self.norm_bound).filter(|&bound| bound < compute_default_bound(&self.shape))
+    /// `b`. A device needs each run's norm to be at most this, and proves that it is below `3 * b`.
+    pub fn run_bound(&self) -> u64 {
+        self.run_bound
     }
 
-    /// The size of an upload's body in bytes.
-    pub fn upload_size(&self) -> usize {
-        Header::SIZE + self.masked_size() + self.proof_size()
+    /// The number of committed rows.
+    pub fn row_count(&self) -> usize {
+        self.packed_run_count() * self.rows_per_run()
     }
 
-    /// Checks the length and the range of `update`. The time does not depend on valid values.
-    pub fn check_update(&self, update: &[i32]) -> Result<(), UpdateError> {
-        self.shape.check_update(update)
+    /// The size in bytes of an upload's tiles and syndromes, and of a checkpoint.
+    pub fn body_size(&self) -> usize {
+        self.tiles_size() + self.coded_run_count() * compute_encoded_size(self.syndrome_length)
+    }
+
+    /// `d`, `value_bits`, `n_max`, the scalar runs, `N`, `P`, `L`, `S`, `B`, `c`, `b`, `T` and `R`.
+    /// Every other size follows from them.
+    pub fn list_parameters(&self) -> [u64; 13] {
+        let Self {
+            shape:
+                Shape {
+                    dimension,
+                    value_bits,
+                    max_clients,
+                },
+            degree,
+            scalar_run_count,
+            prime_count,
+            slot_count,
+            slot_bits,
+            block_count,
+            values_per_run,
+            run_bound,
+            syndrome_length,
+            row_length,
+        } = *self;
+        [
+            dimension as u64,
+            value_bits.into(),
+            max_clients.into(),
+            scalar_run_count as u64,
+            degree as u64,
+            prime_count as u64,
+            slot_count as u64,
+            slot_bits.into(),
+            block_count as u64,
+            values_per_run as u64,
+            run_bound,
+            syndrome_length as u64,
+            row_length as u64,
+        ]
     }
 
     pub(crate) fn primes(&self) -> &'static [Prime] {
-        &PRIMES[..self.prime_count]
+        &self.degree.list_primes()[..self.prime_count]
     }
 
-    /// Returns `Q`.
-    pub(crate) fn compute_modulus(&self) -> BigUint {
-        self.primes().iter().map(|prime| prime.value).product()
+    /// The runs of values and scalars.
+    pub fn run_count(&self) -> usize {
+        self.slot_count * self.block_count
     }
 
-    /// A stripe is [`TILE_LENGTH`] consecutive coefficients of every block.
+    /// Those runs, and then one run of noise for each block.
+    pub(crate) fn projected_run_count(&self) -> usize {
+        self.run_count() + self.block_count
+    }
+
+    /// Returns the run in a slot of a block. Slot `L` is the noise.
+    pub(crate) fn get_run_index(&self, block_index: usize, slot_index: usize) -> usize {
+        if slot_index == self.slot_count {
+            self.run_count() + block_index
+        } else {
+            block_index * self.slot_count + slot_index
+        }
+    }
+
+    /// The runs that have a syndrome: all or none.
+    pub(crate) fn coded_run_count(&self) -> usize {
+        if self.syndrome_length == 0 {
+            0
+        } else {
+            self.run_count()
+        }
+    }
+
+    pub(crate) fn symbol_count(&self) -> usize {
+        self.run_count() * self.syndrome_length
+    }
+
+    /// `W`.
+    pub(crate) fn run_length(&self) -> usize {
+        self.stripe_count() * TILE_LENGTH
+    }
+
     pub(crate) fn stripe_count(&self) -> usize {
-        self.block_length / TILE_LENGTH
+        self.values_per_run.div_ceil(TILE_LENGTH)
+    }
+
+    /// A stripe has a tile for each prime, and within that for each block.
+    pub(crate) fn tiles_per_stripe(&self) -> usize {
+        self.prime_count * self.block_count
     }
 
     pub(crate) fn tile_count(&self) -> usize {
-        self.stripe_count() * self.prime_count * self.block_count
+        self.stripe_count() * self.tiles_per_stripe()
     }
 
-    /// Stripes are outermost, so that the validator finishes with each as it arrives.
-    pub(crate) fn get_tile_index(
-        &self,
-        stripe_index: usize,
-        prime: Prime,
-        block_index: usize,
-    ) -> usize {
-        (stripe_index * self.prime_count + prime.index) * self.block_count + block_index
+    pub(crate) fn tiles_size(&self) -> usize {
+        self.tile_count() * TILE_SIZE
     }
 
     pub(crate) fn get_tile_prime(&self, tile_index: usize) -> Prime {
         self.primes()[tile_index / self.block_count % self.prime_count]
     }
 
-    /// `L * B`.
-    pub(crate) fn value_row_count(&self) -> usize {
-        self.slot_count * self.block_count
-    }
-
-    /// `B * W`.
-    pub(crate) fn coefficient_count(&self) -> usize {
-        self.block_count * self.block_length
-    }
-
-    /// The size of `y`.
-    pub(crate) fn masked_size(&self) -> usize {
-        self.tile_count() * TILE_SIZE
-    }
-
-    /// The size of `w`.
-    pub(crate) fn shares_size(&self) -> usize {
-        self.share_row_count() * PROJECTION_LENGTH * size_of::<u64>()
-    }
-
-    /// The size of `p`.
-    pub(crate) fn products_size(&self) -> usize {
-        (self.share_row_count() + 2) * SCALAR_SIZE
-    }
-
-    /// The size of `w`, `p` and `h`, which follow the masked values in an upload.
-    pub fn proof_size(&self) -> usize {
-        self.shares_size() + self.products_size() + self.hash_length() * size_of::<u32>()
-    }
-
-    /// The zero bytes that extend `h` to `N` values. The proof's digest covers them, but an upload
-    /// does not carry them.
-    pub fn hash_padding_size(&self) -> usize {
-        (DEGREE - self.hash_length()) * size_of::<u32>()
-    }
-
-    /// The task's norm bound, or else the default.
-    pub(crate) fn value_bound(&self) -> u64 {
-        self.norm_bound
-            .unwrap_or_else(|| compute_default_bound(&self.shape))
-    }
-
-    /// Returns the largest norm of the slots in a sum of `member_count` accepted uploads. The
-    /// slack also covers the carries of slots that wrap.
-    pub(crate) fn get_value_sum_bound(&self, member_count: u32) -> u128 {
-        SLACK_TENTHS * u128::from(member_count) * u128::from(self.value_bound()) / 10
-    }
-
-    /// `tau_x`.
-    pub(crate) fn value_threshold(&self) -> u128 {
-        compute_value_threshold(self.value_bound())
-    }
-
-    /// `tau_e`.
-    pub(crate) fn noise_threshold(&self) -> u128 {
-        let block_mean = (PROJECTION_LENGTH / 2 * DEGREE) as u128 * u128::from(BINOMIAL_BITS / 4);
-        block_mean * (self.block_count + (self.block_count / 2).isqrt() + 1) as u128
-    }
-
-    /// `beta_e`, which the norm of an accepted upload's noise does not reach.
+    /// `b_e`.
     pub(crate) fn noise_bound(&self) -> u64 {
-        (10 * (self.noise_threshold().isqrt() + 2).pow(2) / 278).isqrt() as u64 + 1
+        (u64::from(BINOMIAL_BITS / 4) * self.run_length() as u64).isqrt() + 48
     }
 
-    /// Returns the largest norm of `E` in a sum of `member_count` accepted uploads.
-    pub(crate) fn get_noise_sum_bound(&self, member_count: u32) -> u64 {
-        u64::from(member_count) * self.noise_bound() + self.coefficient_count().isqrt() as u64
+    /// Bounds the norm of a run in a sum of `member_count` accepted uploads, at most `max_clients`.
+    pub(crate) fn get_sum_bound(&self, member_count: u32) -> u64 {
+        SLACK * u64::from(member_count) * self.run_bound
     }
 
-    /// A signed width that holds every coefficient of `E`. It fits above the slots in `30 * P` bits.
-    pub(crate) fn noise_bits(&self) -> u32 {
-        self.get_noise_sum_bound(self.max_clients()).ilog2() + 2
+    /// `S_c`. It holds every accepted sum, however narrow the slots of the mask are.
+    pub(crate) fn commitment_slot_bits(&self) -> u32 {
+        self.get_sum_bound(self.max_clients()).ilog2() + 2
     }
 
-    /// The width of a coefficient of `h_sum`.
-    pub(crate) fn hash_field_bits(&self) -> u32 {
-        HASH_BITS + compute_ceiling_log(self.max_clients().into())
+    /// `f`, the consecutive runs that are committed together.
+    pub fn runs_per_packed_run(&self) -> usize {
+        (PACKED_SCALAR_BITS / self.commitment_slot_bits()) as usize
     }
 
-    /// `H`, the coefficients of the hash that are used. A short message needs only as many as make
-    /// the hash injective, except with probability 2^-128.
-    pub(crate) fn hash_length(&self) -> usize {
-        let message_bits =
-            u64::from(RESIDUE_BITS) * (self.prime_count * self.coefficient_count()) as u64;
-        let coefficient_bits = HASH_BITS - compute_ceiling_log((4 * self.max_clients() + 9).into());
-        let length = (message_bits + 128).div_ceil(coefficient_bits.into());
-        if length <= (DEGREE - self.block_length) as u64 {
-            length as usize
-        } else {
-            DEGREE
-        }
+    /// The number of packed runs.
+    pub fn packed_run_count(&self) -> usize {
+        self.run_count().div_ceil(self.runs_per_packed_run())
     }
 
-    /// The rows of values and of noise, and a gap row for each of the two.
-    fn share_row_count(&self) -> usize {
-        self.value_row_count() + self.block_count + 2
-    }
-
-    /// Whether two accepted results differ by a Ring-SIS solution that is shorter than `Q`.
-    fn is_binding(&self) -> bool {
-        let modulus = self.compute_modulus();
-        let noise_norm =
-            self.get_noise_sum_bound(self.max_clients()) + self.coefficient_count().isqrt() as u64;
-        let message_norm =
-            BigUint::from(2 * noise_norm) << (self.slot_count as u32 * self.slot_bits + HASH_BITS);
-        let rounding_error = &modulus * (2 * self.max_clients() + 2);
-        message_norm.pow(2) + rounding_error.pow(2) * DEGREE < (modulus << HASH_BITS).pow(2)
+    pub(crate) fn rows_per_run(&self) -> usize {
+        self.run_length().div_ceil(self.row_length)
     }
 }
 
-/// An accepted update's norm is below this many tenths of the bound.
-const SLACK_TENTHS: u128 = 29;
+impl TaskShape {
+    fn check_ranges(&self) -> Result<(), LayoutError> {
+        let value_bits = match self.value_range {
+            ValueRange::Integers {
+                norm_bound: Some(0),
+                ..
+            } => return Err(LayoutError::NormBound),
+            ValueRange::Integers { value_bits, .. } => value_bits,
+            ValueRange::Floats { level } | ValueRange::NoisyFloats { level, .. } => (1..=MAX_LEVEL)
+                .contains(&level)
+                .then_some(i32::BITS)
+                .ok_or(LayoutError::Level(level))?,
+        };
+        Shape::new(self.dimension, value_bits, self.max_clients)?;
+        if self.max_clients < crate::MIN_CLIENTS {
+            return Err(LayoutError::TooFewClients(self.max_clients));
+        }
+        Ok(())
+    }
+}
 
-fn select_slot_bits(shape: &Shape, norm_bound: Option<u64>) -> Result<u32, LayoutError> {
-    let default_bound = compute_default_bound(shape);
-    let sum_bits = match norm_bound {
-        None => shape.sum_bits(),
-        Some(actual) => {
-            let sum_tenths = SLACK_TENTHS * u128::from(shape.max_clients);
-            let maximum = default_bound.min((((10 << 63) - 1) / sum_tenths) as u64);
-            if !(1..=maximum).contains(&actual) {
-                return Err(LayoutError::NormBound { actual, maximum });
+impl ValueRange {
+    /// Returns `b`, which is below 2^39.
+    fn compute_run_bound(self, value_count: usize) -> u64 {
+        let count = value_count as u128;
+        // Stochastic rounding adds a variance of at most 1/4.
+        let get_squared_norm =
+            |level: u32| (count * (4 * u128::from(level).pow(2) + 1)).div_ceil(4);
+        match self {
+            Self::Integers {
+                value_bits,
+                norm_bound,
+            } => compute_ceiling_root(count << (2 * value_bits - 2))
+                .min(norm_bound.unwrap_or(u64::MAX)),
+            Self::Floats { level } => {
+                (5 * compute_ceiling_root(get_squared_norm(level))).div_ceil(4)
             }
-            1 + compute_ceiling_log(sum_tenths * u128::from(actual) / 10 + 1)
+            // The factor 65/64 covers the rounding before the noise. The last terms are 12 deviations.
+            Self::NoisyFloats {
+                level,
+                squared_radius,
+            } => {
+                compute_ceiling_root(
+                    get_squared_norm(level) + (65 * u128::from(squared_radius)).div_ceil(64),
+                ) + 12 * u64::from(level)
+                    + 6
+            }
         }
-    };
-    let threshold = compute_value_threshold(norm_bound.unwrap_or(default_bound));
-    Ok(sum_bits.max(compute_ceiling_log(threshold.isqrt() + 2)))
+    }
 }
 
-/// Returns `ceil(2^(value_bits - 1) * sqrt(dimension))`.
-fn compute_default_bound(shape: &Shape) -> u64 {
-    (((shape.dimension as u128) << (2 * shape.value_bits - 2)) - 1).isqrt() as u64 + 1
-}
-
-/// A projection's squared norm has mean `128 * bound^2`, and exceeds this with probability 2^-40.
-fn compute_value_threshold(bound: u64) -> u128 {
-    232 * u128::from(bound).pow(2)
-}
-
-fn compute_ceiling_log(value: u128) -> u32 {
-    value.next_power_of_two().ilog2()
+/// `value` is positive.
+pub(crate) fn compute_ceiling_root(value: u128) -> u64 {
+    (value - 1).isqrt() as u64 + 1
 }

@@ -5,9 +5,7 @@
 
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
-use crate::layout::Layout;
-use crate::message::{Message, Segment};
-use crate::round::UploadId;
+use crate::packing::Segment;
 use crate::simd::dispatch;
 use crate::tile::TILE_LENGTH;
 
@@ -22,59 +20,6 @@ pub(crate) type Projection = [i64; PROJECTION_LENGTH];
 
 /// The patterns of one stripe of the matrix, by group and then by column.
 pub(crate) type MatrixStripe = [[u8; TILE_LENGTH]; GROUP_COUNT];
-
-/// Opens the keystream whose bytes are the stripes of an upload's matrix.
-pub(crate) fn open_matrix(id: &UploadId, masked_digest: &[u8; 32]) -> Keystream {
-    Keystream::new(
-        "onesum v2 projection",
-        [id.0, *masked_digest].as_flattened(),
-        0,
-    )
-}
-
-/// Projects an update with its noise, in constant time. Each noise row shares the lanes of a value
-/// row, so a value's projection must fit 43 bits. It does, except with probability 2^-350.
-pub(crate) fn project_update(
-    layout: &Layout,
-    matrix: Keystream,
-    message: &dyn Message,
-) -> Buffer<Projection> {
-    let mut projections = project_rows(
-        layout,
-        matrix,
-        &PairedRows(message),
-        layout.value_row_count(),
-    );
-    let (values, noise) = projections.split_at_mut(layout.value_row_count());
-    for (value, noise) in values
-        .as_flattened_mut()
-        .iter_mut()
-        .zip(noise.as_flattened_mut())
-    {
-        *noise = (*value + (1 << (NOISE_SHIFT - 1))) >> NOISE_SHIFT;
-        *value -= *noise << NOISE_SHIFT;
-    }
-    projections
-}
-
-/// Projects the first `row_count` rows of `message` in constant time, and leaves the others zero.
-pub(crate) fn project_rows(
-    layout: &Layout,
-    matrix: Keystream,
-    message: &dyn Message,
-    row_count: usize,
-) -> Buffer<Projection> {
-    let mut projections = Buffer::<Projection>::new(layout.value_row_count() + layout.block_count);
-    write_projections(
-        layout.stripe_count(),
-        matrix,
-        &|row_index, stripe_index, segment| {
-            message.read_segment(layout, row_index, stripe_index, segment)
-        },
-        &mut projections[..row_count],
-    );
-    projections
-}
 
 /// Projects one row for each of `projections`. `read_segment` takes a row's and a stripe's index.
 ///
@@ -105,37 +50,6 @@ pub(crate) fn write_projections(
             }
         }
         dispatch!(|_simd| project_columns(&stripes, &columns, &mut buckets[0], projections));
-    }
-}
-
-/// The 21 bits above this position hold any projection of honest noise.
-const NOISE_SHIFT: u32 = 43;
-
-/// The value rows of a message, of which the first `B` have a noise row in their high bits.
-struct PairedRows<'a>(&'a dyn Message);
-
-impl Message for PairedRows<'_> {
-    fn read_segment(
-        &self,
-        layout: &Layout,
-        row_index: usize,
-        stripe_index: usize,
-        segment: &mut Segment,
-    ) {
-        self.0
-            .read_segment(layout, row_index, stripe_index, segment);
-        if row_index < layout.block_count {
-            let mut noise = [0; TILE_LENGTH];
-            self.0.read_segment(
-                layout,
-                layout.value_row_count() + row_index,
-                stripe_index,
-                &mut noise,
-            );
-            for (value, noise) in segment.iter_mut().zip(&noise) {
-                *value += noise << NOISE_SHIFT;
-            }
-        }
     }
 }
 

@@ -1,216 +1,341 @@
-//! The device's side of the norm proof, in constant time.
+//! The device's proof, from its body to its claim.
 //!
-//! For each statement, `f = (mu_0, mu_1, v_1, ..., v_A)`. The device sends `w = v + u`, and the
-//! masked products `p_j = sum(<f_a, f_(a + j)>) - o_j`.
+//! Invariant: no branch or address depends on a seed or the update, except through the proof, the
+//! body and the decision to restart, which are public.
 
-use curve25519_dalek::Scalar;
-use subtle::{Choice, ConstantTimeEq};
+use bytemuck::bytes_of_mut;
+use subtle::Choice;
 
-use crate::buffer::Buffer;
-use crate::constant_time::{compute_square_root, is_less};
-use crate::key::Seed;
-use crate::layout::Layout;
-use crate::projection::{PROJECTION_LENGTH, Projection};
-use crate::scalar::{
-    EncodedScalar, Limbs, ProductSum, ScaledSum, compute_inner_product, convert_to_scalar,
+use crate::attempt::UploadAttempt;
+use crate::body::BodyGenerator;
+use crate::buffer::{Buffer, collect_buffer};
+use crate::carry::{CHECK_WORD_COUNT, CheckMatrix, DIGIT_FACTORS};
+use crate::challenges::{Challenges, FingerprintWeights, Matrices};
+use crate::claim::Claim;
+use crate::constant_time::{compute_square_root, declassify, is_less};
+use crate::group::scalars::{Row, Words, add_wrapping, convert_integer, sample_row, to_scalar};
+use crate::group::{Point, encode_points};
+use crate::header::create_body_hasher;
+use crate::keystream::Keystream;
+use crate::link::{
+    Columns, GAMMA_COUNT, INTEGER_BIAS, add_packed_integers, compute_syndrome_shares, project_masks,
 };
-use crate::statement::{ShareRow, Statement};
+use crate::projection::{PROJECTION_LENGTH, Projection, write_projections};
+use crate::proof::Proof;
+use crate::range::{sample_range_pads, write_range_values};
+use crate::seeds::compute_seed_digests;
+use crate::shares::{Share, ShareSum};
+use crate::sumcheck::prove_claim;
+use crate::update::{CommitmentTable, CommittedUpdate};
+use crate::words::{GAP_LENGTH, RANGE_COUNT, WordGroup, WordLayout};
 
-/// The conditions under which a proof may be sent.
-pub(crate) struct ProofStatus {
-    /// No share is near enough to 0 or 2^64 to have wrapped. It depends only on `w`.
-    pub are_shares_in_range: Choice,
-    /// No gap is negative, and no projection exceeds its bound.
-    pub are_projections_bounded: Choice,
+/// The prover's intermediate values, in order. Tests alter them to build invalid uploads.
+#[cfg_attr(not(test), allow(dead_code))]
+pub(crate) enum Step<'a> {
+    Secrets {
+        total: &'a mut ShareSum,
+        noise: &'a mut [i16],
+    },
+    Body(&'a mut [u8]),
+    RowCommitments(&'a mut [Point]),
+    /// The entries of the word rows, without their gaps.
+    Words(&'a mut [i64], &'a Matrices),
+    /// The same, with their gaps.
+    Gaps(&'a mut [i64]),
+    AuxiliaryRows {
+        rows: &'a mut [Row],
+        points: &'a mut [Point],
+    },
+    LinkValues(&'a mut Proof),
+    Fingerprints(&'a mut Proof, &'a FingerprintWeights),
+    FoldedRows {
+        rows: &'a mut [Row],
+        weights: &'a [u128],
+    },
 }
 
-/// Writes `w` and `p` to the start of `proof`.
-pub(crate) fn write_proof(
-    layout: &Layout,
-    seed: &Seed,
-    projections: &[Projection],
-    proof: &mut [u8],
-) -> ProofStatus {
-    let (shares, products) = proof.split_at_mut(layout.shares_size());
-    let mut shares = shares.chunks_exact_mut(size_of::<ShareRow>());
-    let mut products = products.as_chunks_mut().0.iter_mut();
-    let mut status = ProofStatus {
-        are_shares_in_range: 1.into(),
-        are_projections_bounded: 1.into(),
-    };
-    for statement in Statement::list(layout) {
-        let mut rows = Buffer::<Projection>::new(statement.share_row_count());
-        let (message_rows, gap_row) = rows.split_at_mut(statement.rows.len());
-        message_rows.copy_from_slice(&projections[statement.rows.clone()]);
-        status.are_projections_bounded &=
-            fill_gap_row(&statement, message_rows.as_flattened(), &mut gap_row[0]);
-        status.are_shares_in_range &= write_shares(&statement, seed, &rows, &mut shares);
-        write_products(&statement, seed, &rows, &mut products);
-    }
-    status
-}
+/// Writes `body`, and returns the proof and whether the two may be sent.
+pub(crate) fn run_prover(
+    attempt: &UploadAttempt,
+    body: &mut [u8],
+    observe_step: &mut dyn FnMut(Step),
+) -> (Proof, Choice) {
+    let (id, update) = (&attempt.id, attempt.update);
+    let (layout, table) = (&id.round.layout, update.table);
+    let mut randomness = attempt.expand_private_seed("onesum v3 proof randomness");
+    let shares = Vec::from_iter(
+        (attempt.seeds.iter().enumerate()).map(|(index, seed)| Share::new(id, index, seed)),
+    );
+    let mut total = ShareSum::new(layout);
+    shares
+        .iter()
+        .for_each(|share| total.add_sum(&share.released));
+    let mut message = attempt.attach_noise(total);
+    let mut proof = write_header(attempt, &mut message, body, observe_step);
 
-/// The greedy decomposition of any gap has at most this many squares.
-const GAP_LENGTH: usize = 10;
-
-/// Completes the squared norm of `values` to the threshold. Returns whether they are within bounds.
-fn fill_gap_row(statement: &Statement, values: &[i64], gap_row: &mut Projection) -> Choice {
-    let squared_norm = multiply_integers(values, values).cast_unsigned();
-    let mut gap = statement.threshold.wrapping_sub(squared_norm);
-    for entry in &mut gap_row[..GAP_LENGTH] {
-        let root = compute_square_root(gap);
-        gap = gap.wrapping_sub(u128::from(root).pow(2));
-        *entry = root.cast_signed();
-    }
-    let bound = statement.projection_bound.cast_signed();
-    let signs = values.iter().fold(0, |signs, value| {
-        signs | bound.wrapping_sub(*value) | bound.wrapping_add(*value)
+    let matrices = Matrices::derive(&proof.to_header());
+    let (check_matrix, groups) = (
+        matrices.build_check_matrix(),
+        WordLayout::new(layout).list_groups(),
+    );
+    let mut entries = compute_words(&message, &matrices, check_matrix.as_ref());
+    observe_step(Step::Words(&mut entries, &matrices));
+    let mut is_sendable = write_gaps(&groups, &mut entries);
+    observe_step(Step::Gaps(&mut entries));
+    let range_pads = sample_range_pads(&mut randomness, layout.row_length);
+    let (mut rows, mut points) =
+        commit_auxiliary_rows(table, &groups, &entries, &range_pads, &mut randomness);
+    observe_step(Step::AuxiliaryRows {
+        rows: &mut rows,
+        points: &mut points,
     });
-    (signs >> 63).ct_eq(&0) & !is_less(statement.threshold, squared_norm)
+    let pad_blinding = sample_row(&mut randomness, 1);
+    let pad_sum = shares
+        .iter()
+        .map(|share| to_scalar(share.fingerprint_pad[0]))
+        .sum();
+    proof.auxiliary_commitments = encode_points(&points);
+    proof
+        .auxiliary_commitments
+        .extend(table.commit_values([pad_sum], &pad_blinding));
+
+    let challenges = Challenges::derive(&proof);
+    let columns = Columns::new(layout, &challenges);
+    is_sendable &= write_range_values(&challenges, &entries, &range_pads, &mut proof.range_values);
+    declassify(bytes_of_mut(&mut proof.range_values));
+    write_masked_integers(&challenges, &shares, &entries, &mut proof);
+    write_shares(&challenges, &columns, &shares, &mut proof);
+    observe_step(Step::LinkValues(&mut proof));
+
+    let weights = FingerprintWeights::derive(&proof, &challenges);
+    proof.fingerprints = shares
+        .iter()
+        .map(|share| share.compute_fingerprint(&weights))
+        .collect();
+    declassify(&mut proof.fingerprints);
+    observe_step(Step::Fingerprints(&mut proof, &weights));
+
+    rows.splice(
+        0..0,
+        fold_update(
+            update,
+            &message.total.blindings,
+            &challenges.packed_run_weights,
+        ),
+    );
+    observe_step(Step::FoldedRows {
+        rows: &mut rows,
+        weights: &challenges.packed_run_weights,
+    });
+    let claim = Claim::derive(
+        &proof,
+        &challenges,
+        &weights,
+        &columns,
+        check_matrix.as_ref(),
+    );
+    prove_claim(
+        table,
+        &claim,
+        rows,
+        to_scalar(pad_blinding[0]),
+        &mut randomness,
+        &mut proof,
+    );
+    (proof, is_sendable)
 }
 
-/// Returns whether every share is in `[V, 2^64 - V)`.
-fn write_shares<'a>(
-    statement: &Statement,
-    seed: &Seed,
-    rows: &[Projection],
-    output: impl Iterator<Item = &'a mut [u8]>,
-) -> Choice {
-    let mut masks = statement.open_share_masks(seed);
-    let bounds = std::iter::repeat_n(statement.projection_bound, statement.rows.len())
-        .chain([statement.threshold.isqrt() as u64]);
-    let mut signs = 0;
-    for ((row, bound), output) in rows.iter().zip(bounds).zip(output) {
-        masks.fill(output);
-        for (value, bytes) in row.iter().zip(output.as_chunks_mut().0) {
-            let share = u64::from_le_bytes(*bytes).wrapping_add_signed(*value);
-            *bytes = share.to_le_bytes();
-            signs |= share.wrapping_sub(bound) & !share.wrapping_add(bound);
+/// Writes `body`, and returns a proof that has only the header's digests and the row commitments.
+pub(crate) fn write_header(
+    attempt: &UploadAttempt,
+    message: &mut BodyGenerator,
+    body: &mut [u8],
+    observe_step: &mut dyn FnMut(Step),
+) -> Proof {
+    let (id, update) = (&attempt.id, attempt.update);
+    let (layout, table, mut proof) = (&id.round.layout, update.table, Proof::allocate(id));
+    assert_eq!(
+        body.len(),
+        layout.body_size(),
+        "the length of body is not body_size"
+    );
+    observe_step(Step::Secrets {
+        total: &mut message.total,
+        noise: &mut message.noise,
+    });
+    message.write_part(0, body);
+    observe_step(Step::Body(body));
+    let mut points = update.points.clone();
+    table
+        .blinding_base
+        .add_products(&mut points, &message.total.blindings);
+    observe_step(Step::RowCommitments(&mut points));
+    proof.seed_digests = compute_seed_digests(id, &attempt.seeds);
+    proof.body_digest = create_body_hasher().update(body).finalize().into();
+    proof.row_commitments = encode_points(&points);
+    proof
+}
+
+/// Returns the entries of the word rows, with zeros for the gaps.
+fn compute_words(
+    message: &BodyGenerator,
+    matrices: &Matrices,
+    check_matrix: Option<&CheckMatrix>,
+) -> Buffer<i64> {
+    let layout = &message.round.layout;
+    let (words, mut projections) = (
+        WordLayout::new(layout),
+        Buffer::<Projection>::new(layout.projected_run_count()),
+    );
+    write_projections(
+        layout.stripe_count(),
+        matrices.open_projection_matrix(),
+        &|run_index, stripe_index, segment| message.read_segment(run_index, stripe_index, segment),
+        &mut projections,
+    );
+    let mut entries = Buffer::new(words.word_row_count() * layout.row_length);
+    for (run_index, projection) in projections.iter().enumerate() {
+        let entries = &mut entries[words.locate_run(run_index)..];
+        entries[..PROJECTION_LENGTH].copy_from_slice(projection);
+        if let Some((matrix, run)) = check_matrix.zip(message.runs.get(run_index)) {
+            entries[words.check_offset..][..CHECK_WORD_COUNT]
+                .copy_from_slice(&matrix.project_run(run));
         }
     }
-    (signs >> 63).ct_eq(&0)
+    entries
 }
 
-fn write_products<'a>(
-    statement: &Statement,
-    seed: &Seed,
-    rows: &[Projection],
-    output: impl Iterator<Item = &'a mut EncodedScalar>,
-) {
-    let mask_rows = statement.sample_mask_rows(seed);
-    let [first, second] = [0, 1].map(|index| MaskRow::new(&mask_rows[index]));
-    let masks = statement.sample_product_masks(seed);
-    for ((mask, lag), output) in masks.iter().zip(1_usize..).zip(output) {
-        let shifted_rows = rows.get(lag..).unwrap_or_default();
-        let mut product = convert_to_scalar(multiply_integers(
-            rows.as_flattened(),
-            shifted_rows.as_flattened(),
-        ));
-        product += match lag.checked_sub(2) {
-            Some(index) => first.multiply_row(&rows[index]),
-            None => compute_inner_product(PROJECTION_LENGTH, |index| {
-                [first.limbs[index], second.limbs[index]]
-            }),
-        };
-        if let Some(row) = rows.get(lag - 1) {
-            product += second.multiply_row(row);
+/// Fills each group up to its threshold, and returns whether none exceeds it.
+pub(crate) fn write_gaps(groups: &[WordGroup], entries: &mut [i64]) -> Choice {
+    let mut are_bounded = Choice::from(1);
+    for group in groups {
+        let squared_norm = entries[group.words.clone()]
+            .iter()
+            .map(|word| i128::from(*word).pow(2).cast_unsigned())
+            .sum();
+        let is_bounded = !is_less(group.threshold, squared_norm);
+        let mut gap =
+            group.threshold.wrapping_sub(squared_norm) * u128::from(is_bounded.unwrap_u8());
+        for entry in &mut entries[group.words.end..][..GAP_LENGTH] {
+            let root = compute_square_root(gap);
+            (*entry, gap) = (root.cast_signed(), gap - u128::from(root).pow(2));
         }
-        *output = (product - Scalar::from_bytes_mod_order(*mask)).to_bytes();
+        are_bounded &= is_bounded;
     }
+    are_bounded
 }
 
-/// Returns the inner product of the common prefix. It is exact for projections within their bounds.
-fn multiply_integers(left: &[i64], right: &[i64]) -> i128 {
-    left.iter().zip(right).fold(0, |sum, (left, right)| {
-        sum.wrapping_add(i128::from(*left) * i128::from(*right))
-    })
-}
-
-/// `mu_0` or `mu_1`.
-struct MaskRow {
-    limbs: Buffer<Limbs>,
-    /// The product with the bias that makes a projection unsigned.
-    bias_product: Scalar,
-}
-
-impl MaskRow {
-    fn new(scalars: &[EncodedScalar; PROJECTION_LENGTH]) -> Self {
-        let mut row = Self {
-            limbs: Buffer::new(PROJECTION_LENGTH),
-            bias_product: Scalar::ZERO,
-        };
-        for (limbs, bytes) in row.limbs.iter_mut().zip(scalars) {
-            *limbs = Limbs::from_bytes(bytes);
-        }
-        row.bias_product = row.multiply_row(&[0; PROJECTION_LENGTH]);
+/// Returns the word rows and the rows of range pads, each with its blinding last, and their commitments.
+fn commit_auxiliary_rows(
+    table: &CommitmentTable,
+    groups: &[WordGroup],
+    entries: &[i64],
+    range_pads: &[Words],
+    randomness: &mut Keystream,
+) -> (Vec<Row>, Buffer<Point>) {
+    let row_length = table.layout.row_length;
+    let max_threshold = groups
+        .iter()
+        .map(|group| group.threshold)
+        .fold(0, u128::max);
+    let word_points = table
+        .columns
+        .multiply_integer_rows(entries, max_threshold.isqrt());
+    let mut points = Buffer::new(word_points.len() + range_pads.len() / row_length);
+    points[..word_points.len()].copy_from_slice(&word_points);
+    for (point, pads) in points[word_points.len()..]
+        .iter_mut()
+        .zip(range_pads[..RANGE_COUNT].chunks(row_length))
+    {
+        *point = table.columns.multiply_scalars(pads);
+    }
+    let blindings = sample_row(randomness, points.len());
+    table.blinding_base.add_products(&mut points, &blindings);
+    let words = collect_buffer(entries.iter().map(|entry| convert_integer((*entry).into())));
+    let append_blinding = |(values, blinding): (&[Words], &Words)| {
+        let mut row = Row::new(row_length + 1);
+        row[..row_length].copy_from_slice(values);
+        row[row_length] = *blinding;
         row
-    }
-
-    fn multiply_row(&self, row: &Projection) -> Scalar {
-        let mut sum = ScaledSum::default();
-        for (limbs, value) in self.limbs.iter().zip(row) {
-            sum.add_product(limbs, (value ^ i64::MIN).cast_unsigned());
-        }
-        ProductSum::from(sum).reduce() - self.bias_product
-    }
+    };
+    let rows = words
+        .chunks(row_length)
+        .chain(range_pads.chunks(row_length));
+    (
+        rows.zip(blindings.iter()).map(append_blinding).collect(),
+        points,
+    )
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_statement() -> Statement {
-        let [values, _] = Statement::list(&Layout::new(1 << 20, 32, 1000, None).unwrap());
-        values
+/// Writes `w`.
+fn write_masked_integers(
+    challenges: &Challenges,
+    shares: &[Share],
+    entries: &[i64],
+    proof: &mut Proof,
+) {
+    let layout = proof.id.round.layout;
+    let words = WordLayout::new(&layout);
+    let projection_forms = (0..layout.projected_run_count() * GAMMA_COUNT).map(|index| {
+        (
+            &challenges.gammas[index % GAMMA_COUNT][..],
+            words.locate_run(index / GAMMA_COUNT),
+        )
+    });
+    let check_forms = (0..layout.coded_run_count()).flat_map(|run_index| {
+        let start = words.locate_run(run_index) + words.check_offset;
+        (start..start + CHECK_WORD_COUNT)
+            .step_by(DIGIT_FACTORS.len())
+            .map(|start| (&DIGIT_FACTORS[..], start))
+    });
+    for (index, (weights, start)) in projection_forms.chain(check_forms).enumerate() {
+        let product: i128 = weights
+            .iter()
+            .zip(&entries[start..])
+            .map(|(weight, word)| i128::from(*weight) * i128::from(*word))
+            .sum();
+        let [low, high] = bytemuck::cast(product + INTEGER_BIAS);
+        proof.masked_integers[index] = shares.iter().fold([low, high, 0], |sum, share| {
+            add_wrapping(sum, share.masks[index])
+        });
     }
+    declassify(&mut proof.masked_integers);
+}
 
-    #[test]
-    fn gap_is_filled_exactly_unless_a_projection_is_too_large() {
-        let statement = create_statement();
-        let bound = statement.projection_bound.cast_signed();
-        for (values, expected) in [
-            (vec![1], true),
-            (vec![bound, -bound, 12_345], true),
-            (vec![bound; 232], true),
-            ([vec![bound; 232], vec![1]].concat(), false),
-            (vec![bound + 1], false),
-            (vec![-bound - 1], false),
-        ] {
-            let mut gap_row = [0; PROJECTION_LENGTH];
-            assert_eq!(
-                bool::from(fill_gap_row(&statement, &values, &mut gap_row)),
-                expected
-            );
-            let total = multiply_integers(&values, &values)
-                .wrapping_add(multiply_integers(&gap_row, &gap_row));
-            assert!(!expected || total.cast_unsigned() == statement.threshold);
-        }
+/// Writes `t_j` and `s_j`.
+fn write_shares(challenges: &Challenges, columns: &Columns, shares: &[Share], proof: &mut Proof) {
+    let round = proof.id.round;
+    let (layout, combinations) = (&round.layout, challenges.matrices.sample_combinations());
+    let keys = Vec::from_iter(shares.iter().map(|share| &*share.released.key));
+    proof
+        .link_shares
+        .copy_from_slice(&project_masks(&round, columns, &keys));
+    proof.syndrome_shares.clear();
+    for (share, residues) in shares
+        .iter()
+        .zip(proof.link_shares.chunks_mut(layout.tiles_per_stripe()))
+    {
+        add_packed_integers(layout, &share.masks, 0, -1, residues);
+        proof
+            .syndrome_shares
+            .extend_from_slice(&compute_syndrome_shares(layout, &combinations, share));
     }
+    declassify(&mut proof.link_shares);
+    declassify(&mut proof.syndrome_shares);
+}
 
-    #[test]
-    fn share_range_is_half_open() {
-        let (statement, seed) = (create_statement(), Seed::from_bytes([1; 32]));
-        let bound = statement.projection_bound;
-        let mut mask = [0_u64];
-        statement.open_share_masks(&seed).fill(&mut mask);
-        for share in [
-            0,
-            bound - 1,
-            bound,
-            1 << 63,
-            !bound,
-            bound.wrapping_neg(),
-            u64::MAX,
-        ] {
-            let mut row = [0; PROJECTION_LENGTH];
-            row[0] = share.wrapping_sub(mask[0]).cast_signed();
-            let mut output = [0; size_of::<ShareRow>()];
-            let is_in_range =
-                write_shares(&statement, &seed, &[row], [&mut output[..]].into_iter());
-            assert_eq!(
-                bool::from(is_in_range),
-                (bound..bound.wrapping_neg()).contains(&share)
-            );
-        }
-    }
+/// Returns the rows of the combination of the packed runs, each with its blinding last.
+fn fold_update(update: &CommittedUpdate, blindings: &[Words], weights: &[u128]) -> Vec<Row> {
+    let layout = &update.table.layout;
+    let fold_rows = |first_index| {
+        let terms = (first_index..).step_by(layout.rows_per_run()).zip(weights);
+        layout.fold_rows(terms.map(|(index, weight)| {
+            (
+                layout.get_row_slots(&update.runs, index),
+                blindings[index],
+                *weight,
+            )
+        }))
+    };
+    (0..layout.rows_per_run()).map(fold_rows).collect()
 }

@@ -1,232 +1,178 @@
-//! The mask `y_b = a_b * k + m_b` and the hash of `sum(g_b * y_b)`, in `Z_Q[X] / (X^N + 1)`.
+//! The ring `Z_Q[X] / (X^N + 1)` at either degree: its primes, its transforms and its products.
 //!
-//! Both run in constant time. Invariant: the hash of a sum of n terms exceeds the sum of their
-//! hashes by between 0 and n in every coefficient, modulo 2^32.
+//! `scripts/derive_constants.py` rederives the table.
 
-use std::ops::Range;
+use once_cell::race::OnceBox;
+use subtle::ConstantTimeLess;
 
 use crate::buffer::Buffer;
-use crate::key::KeySum;
-use crate::message::{Encoder, Message};
-use crate::modular::{Coefficient, add_products, multiply_residues, scale_residues};
-use crate::ntt::{transform_forward, transform_inverse};
-use crate::prime::{MAX_DEGREE, Prime};
-use crate::round::RoundParameters;
-use crate::sampling::sample_polynomial;
-use crate::tile::Tile;
+use crate::constant_time::declassify_choice;
+use crate::keystream::Keystream;
+use crate::modular::{Coefficient, Modulus, multiply_residues, scale_residues};
+use crate::ntt::Twiddles;
+use crate::prime::{PRIMES, Prime};
+use crate::simd::{Simd, dispatch};
+use crate::tile::RESIDUE_MASK;
 
-/// `N`.
-pub(crate) const DEGREE: usize = MAX_DEGREE;
+pub(crate) const MAX_PRIME_COUNT: usize = 21;
 
-/// The width of a coefficient of the hash.
-pub(crate) const HASH_BITS: u32 = 32;
+/// The largest primes below 2^30 that are 1 modulo 2^16, with the smallest root of that order.
+static LARGE_RING_PRIMES: [Prime; MAX_PRIME_COUNT] = [
+    Prime::new(0, 1_073_479_681, 15_589),
+    Prime::new(1, 1_072_496_641, 65_542),
+    Prime::new(2, 1_071_513_601, 18_310),
+    Prime::new(3, 1_070_727_169, 1_444),
+    Prime::new(4, 1_069_219_841, 28_834),
+    Prime::new(5, 1_068_564_481, 26_025),
+    Prime::new(6, 1_068_433_409, 7_160),
+    Prime::new(7, 1_068_236_801, 17_323),
+    Prime::new(8, 1_065_811_969, 54_745),
+    Prime::new(9, 1_065_484_289, 24_861),
+    Prime::new(10, 1_064_697_857, 12_984),
+    Prime::new(11, 1_063_452_673, 16_580),
+    Prime::new(12, 1_063_321_601, 23_179),
+    Prime::new(13, 1_063_059_457, 24_351),
+    Prime::new(14, 1_062_862_849, 25_307),
+    Prime::new(15, 1_062_535_169, 31_849),
+    Prime::new(16, 1_062_469_633, 35_722),
+    Prime::new(17, 1_061_093_377, 27_606),
+    Prime::new(18, 1_060_765_697, 22_225),
+    Prime::new(19, 1_060_700_161, 28_683),
+    Prime::new(20, 1_060_175_873, 3_488),
+];
 
-/// Setting up and merging a job's buffers takes about as long as one block.
-pub(crate) const MIN_BLOCKS_PER_JOB: usize = 4;
-
-/// Coefficients or evaluations modulo one prime.
-pub(crate) type Polynomial = [u32; DEGREE];
-
-/// Writes the evaluations of `a_b`, below 4q.
-pub(crate) fn sample_mask_polynomial(
-    round: &RoundParameters,
-    block_index: usize,
-    prime: Prime,
-    values: &mut [u32],
-) {
-    sample_polynomial(
-        "onesum v2 mask polynomial",
-        &round.digest,
-        block_index,
-        prime,
-        values,
-    );
+/// `N`. The larger degree permits a larger modulus, so the noise takes a smaller part of an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Degree {
+    /// 16,384, with at most 10 primes.
+    N16384 = 16_384,
+    /// 32,768, with at most 21 primes.
+    N32768 = 32_768,
 }
 
-/// Writes the evaluations of `g_b`, below 4q.
-pub(crate) fn sample_hash_polynomial(
-    round: &RoundParameters,
-    block_index: usize,
-    prime: Prime,
-    values: &mut [u32],
-) {
-    sample_polynomial(
-        "onesum v2 hash polynomial",
-        &round.digest,
-        block_index,
-        prime,
-        values,
-    );
-}
-
-/// Writes the evaluations of `key`, scaled for [`multiply_by_key`].
-pub(crate) fn transform_key(prime: Prime, key: &KeySum, factor: u32, values: &mut [u32]) {
-    i32::write_residues(prime, &key.0, values);
-    transform_forward(prime, values);
-    scale_residues(
-        prime,
-        values,
-        prime.multiply(factor, 1 << (32 - DEGREE.ilog2())),
-    );
-}
-
-/// Replaces evaluations by the canonical coefficients of their product with `factor * key`.
-pub(crate) fn multiply_by_key(prime: Prime, values: &mut [u32], transformed_key: &[u32]) {
-    multiply_residues(prime, values, transformed_key);
-    transform_inverse(prime, values);
-}
-
-/// Computes `a_b * k` for one key.
-pub(crate) struct Mask<'a> {
-    round: &'a RoundParameters,
-    transformed_key: Buffer<Polynomial>,
-}
-
-impl<'a> Mask<'a> {
-    pub fn new(round: &'a RoundParameters, key: &KeySum) -> Self {
-        Self::with_factor(round, key, 1)
+impl Degree {
+    /// The number of coefficients of a polynomial.
+    pub fn coefficient_count(self) -> usize {
+        self as usize
     }
 
-    /// The mask of `-key`.
-    pub fn new_negated(round: &'a RoundParameters, key: &KeySum) -> Self {
-        Self::with_factor(round, key, -1)
-    }
-
-    fn with_factor(round: &'a RoundParameters, key: &KeySum, factor: i128) -> Self {
-        let mut transformed_key = Buffer::<Polynomial>::new(round.layout.prime_count);
-        for (&prime, values) in round.layout.primes().iter().zip(transformed_key.iter_mut()) {
-            transform_key(prime, key, prime.reduce(factor), values);
-        }
-        Self {
-            round,
-            transformed_key,
+    /// Lists every prime that a layout of this degree may use, in descending order.
+    pub(crate) fn list_primes(self) -> &'static [Prime] {
+        match self {
+            Self::N16384 => &PRIMES,
+            Self::N32768 => &LARGE_RING_PRIMES,
         }
     }
 
-    /// Writes all `N` canonical coefficients of a block's mask.
-    pub fn write_block(&self, block_index: usize, prime: Prime, residues: &mut [u32]) {
-        sample_mask_polynomial(self.round, block_index, prime, residues);
-        multiply_by_key(prime, residues, &self.transformed_key[prime.index]);
+    pub(crate) fn get_twiddles(self, prime: Prime) -> &'static Twiddles {
+        static TABLES: [OnceBox<Twiddles>; MAX_PRIME_COUNT] =
+            [const { OnceBox::new() }; MAX_PRIME_COUNT];
+        match self {
+            Self::N16384 => Twiddles::get(prime),
+            Self::N32768 => TABLES[prime.index]
+                .get_or_init(|| Box::new(Twiddles::compute(prime, self as usize))),
+        }
     }
 
-    /// Masks and hashes `blocks` of `message`. It passes each `y_b` modulo each prime, padded with
-    /// zeros to `N` coefficients, to `consume_block`.
-    pub fn mask_blocks(
-        &self,
-        message: &dyn Message,
-        blocks: Range<usize>,
-        mut consume_block: impl FnMut(usize, Prime, &[u32]),
-    ) -> RingHasher<'a> {
-        let layout = &self.round.layout;
-        let encoder = Encoder::new(layout);
-        let mut hasher = RingHasher::new(self.round);
-        let mut digits = Buffer::<Tile>::new(layout.stripe_count() * layout.prime_count);
-        let mut residues = Buffer::new(DEGREE);
-        for block_index in blocks {
-            encoder.write_digits(message, block_index, &mut digits);
-            for &prime in layout.primes() {
-                self.write_block(block_index, prime, &mut residues);
-                residues[layout.block_length..].fill(0);
-                encoder.add_digits(prime, &digits, residues.as_chunks_mut().0);
-                consume_block(block_index, prime, &residues);
-                hasher.add_block(block_index, prime, &mut residues);
+    /// Writes the evaluations of `key`, scaled to cancel the factors that [`Self::multiply_polynomials`] adds.
+    pub(crate) fn transform_key(self, prime: Prime, key: &[i32], values: &mut [u32]) {
+        i32::write_residues(prime, key, values);
+        self.get_twiddles(prime).transform_forward(values);
+        scale_residues(prime, values, 1 << (32 - self.coefficient_count().ilog2()));
+    }
+
+    /// Replaces evaluations by the canonical coefficients of their product with `scaled_evaluations`.
+    pub(crate) fn multiply_polynomials(
+        self,
+        prime: Prime,
+        values: &mut [u32],
+        scaled_evaluations: &[u32],
+    ) {
+        multiply_residues(prime, values, scaled_evaluations);
+        self.get_twiddles(prime).transform_inverse(values);
+    }
+
+    /// Samples `count` uniform weights below the smallest prime. Only rejections take variable time.
+    pub(crate) fn sample_weights(self, keystream: &mut Keystream, count: usize) -> Buffer<u32> {
+        let primes = self.list_primes();
+        let bound = primes[primes.len() - 1].value;
+        let mut weights = Buffer::<u32>::new(count);
+        keystream.fill(&mut weights);
+        for weight in weights.iter_mut() {
+            while !declassify_choice((*weight & RESIDUE_MASK).ct_lt(&bound)) {
+                keystream.fill(std::slice::from_mut(weight));
+            }
+            *weight &= RESIDUE_MASK;
+        }
+        weights
+    }
+}
+
+/// Reduces `values` from below 4q to below q.
+pub(crate) fn reduce_residues(prime: Prime, values: &mut [u32]) {
+    dispatch!(|simd| reduce_vectors(Modulus::new(simd, prime), values));
+}
+
+#[inline(always)]
+fn reduce_vectors<S: Simd>(modulus: Modulus<S>, values: &mut [u32]) {
+    for values in values.chunks_exact_mut(S::LANES) {
+        modulus
+            .simd
+            .store(values, modulus.reduce_fully(modulus.simd.load(values)));
+    }
+}
+
+/// Returns the inner product of `values`, which are whole tiles, with each of `rows`. Every operand
+/// is below 2^30.
+pub(crate) fn sum_products<const COUNT: usize>(
+    rows: [&[u32]; COUNT],
+    values: &[u32],
+) -> [i128; COUNT] {
+    dispatch!(|simd| sum_vector_products(simd, rows, values))
+}
+
+#[inline(always)]
+fn sum_vector_products<S: Simd, const COUNT: usize>(
+    simd: S,
+    rows: [&[u32]; COUNT],
+    values: &[u32],
+) -> [i128; COUNT] {
+    /// A product is below 2^60, so this many fit a 64-bit lane.
+    const PRODUCTS_PER_SUM: usize = 16;
+
+    let (zero, one, length) = (
+        [simd.splat(0); 2],
+        simd.splat(1),
+        PRODUCTS_PER_SUM * S::LANES,
+    );
+    let mut totals = [[zero; 2]; COUNT];
+    for (chunk_index, values) in values.chunks_exact(length).enumerate() {
+        for (totals, row) in totals.iter_mut().zip(rows) {
+            let (row, mut sums) = (&row[chunk_index * length..][..length], zero);
+            for index in 0..PRODUCTS_PER_SUM {
+                let start = index * S::LANES;
+                sums = simd.multiply_add_wide(
+                    sums,
+                    simd.load(&row[start..]),
+                    simd.load(&values[start..]),
+                );
+            }
+            for (total, half) in totals.iter_mut().zip(simd.split_wide(sums)) {
+                *total = simd.multiply_add_wide(*total, half, one);
             }
         }
-        hasher
     }
-}
-
-/// Accumulates `sum(g_b * y_b)`.
-pub(crate) struct RingHasher<'a> {
-    round: &'a RoundParameters,
-    /// Evaluations divided by 2^32, below 2q, for each prime.
-    sums: Buffer<Polynomial>,
-    multiplier: Buffer<u32>,
-}
-
-impl<'a> RingHasher<'a> {
-    pub fn new(round: &'a RoundParameters) -> Self {
-        Self {
-            round,
-            sums: Buffer::new(round.layout.prime_count),
-            multiplier: Buffer::new(DEGREE),
-        }
-    }
-
-    /// Adds the `N` coefficients of a padded block, and overwrites them.
-    pub fn add_block(&mut self, block_index: usize, prime: Prime, residues: &mut [u32]) {
-        transform_forward(prime, residues);
-        sample_hash_polynomial(self.round, block_index, prime, &mut self.multiplier);
-        add_products(
-            prime,
-            &mut self.sums[prime.index],
-            &self.multiplier,
-            residues,
-        );
-    }
-
-    /// Returns the hash of the blocks of all `hashers`, of which there is at least one.
-    pub fn finalize_all(hashers: impl IntoIterator<Item = Self>) -> Vec<u32> {
-        hashers
-            .into_iter()
-            .reduce(Self::merge)
-            .expect("a layout has at least one block")
-            .finalize()
-    }
-
-    /// Returns the top 32 bits of `sum(term * floor(2^128 / q))` for the first `H` coefficients.
-    pub fn finalize(mut self) -> Vec<u32> {
-        let (primes, length) = (self.round.layout.primes(), self.round.layout.hash_length());
-        let mut fractions = Buffer::<u128>::new(length.next_multiple_of(4));
-        for (&prime, terms) in primes.iter().zip(self.sums.iter_mut()) {
-            scale_residues(prime, terms, prime.compute_crt_factor(primes, DEGREE, 0));
-            transform_inverse(prime, terms);
-            let reciprocal = compute_reciprocal(prime);
-            for (fraction, term) in fractions.iter_mut().zip(terms) {
-                *fraction = fraction.wrapping_add(reciprocal * u128::from(*term));
+    let mut products = [0; COUNT];
+    for (product, totals) in products.iter_mut().zip(totals) {
+        for (total_index, total) in totals.into_iter().enumerate() {
+            for (half_index, half) in simd.split_wide(total).into_iter().enumerate() {
+                let sum: u64 = bytemuck::cast_slice::<_, u32>(&[half])
+                    .iter()
+                    .map(|lane| u64::from(*lane))
+                    .sum();
+                *product += i128::from(sum) << (32 * (total_index + half_index));
             }
         }
-        fractions[..length]
-            .iter()
-            .map(|fraction| truncate_fraction(*fraction))
-            .collect()
     }
-
-    fn merge(mut self, other: Self) -> Self {
-        for prime in self.round.layout.primes() {
-            for (sum, addend) in self.sums[prime.index]
-                .iter_mut()
-                .zip(&other.sums[prime.index])
-            {
-                *sum = (*sum + addend).min((*sum + addend).wrapping_sub(2 * prime.value));
-            }
-        }
-        self
-    }
-}
-
-/// Returns `floor(2^128 / q)`.
-pub(crate) fn compute_reciprocal(prime: Prime) -> u128 {
-    u128::MAX / u128::from(prime.value)
-}
-
-/// Returns a coefficient of a hash from its `sum(term * floor(2^128 / q))`.
-pub(crate) fn truncate_fraction(fraction: u128) -> u32 {
-    (fraction >> (u128::BITS - HASH_BITS)) as u32
-}
-
-/// Yields the indices at which `hash` exceeds `hash_sum` by more than `tolerance`, modulo 2^32.
-pub(crate) fn list_mismatches(
-    hash: &[u32],
-    hash_sum: &[u64],
-    tolerance: u32,
-) -> impl Iterator<Item = usize> {
-    (hash.iter().zip(hash_sum).enumerate())
-        .filter(move |(_, (value, sum))| value.wrapping_sub(**sum as u32) > tolerance)
-        .map(|(index, _)| index)
-}
-
-/// Whether [`list_mismatches`] finds none.
-pub(crate) fn is_within_tolerance(hash: &[u32], hash_sum: &[u64], tolerance: u32) -> bool {
-    list_mismatches(hash, hash_sum, tolerance).next().is_none()
+    products
 }

@@ -2,24 +2,12 @@
 
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
-use crate::prime::{PRIME_COUNT, Prime};
+use crate::prime::Prime;
 use crate::simd::dispatch;
 use crate::tile::TILE_LENGTH;
 
 /// A secret coefficient is the population count of this many bits, minus half of them.
 pub(crate) const BINOMIAL_BITS: u32 = 120;
-
-/// Samples the evaluations of a block's polynomial modulo `prime`, uniformly below 4q, by rejection.
-pub(crate) fn sample_polynomial(
-    label: &str,
-    input: &[u8; 32],
-    block_index: usize,
-    prime: Prime,
-    values: &mut [u32],
-) {
-    let nonce = (block_index * PRIME_COUNT + prime.index) as u64;
-    sample_residues(Keystream::new(label, input, nonce), prime, values);
-}
 
 /// Samples `values` uniformly below 4q, by rejection.
 pub(crate) fn sample_residues(mut keystream: Keystream, prime: Prime, values: &mut [u32]) {

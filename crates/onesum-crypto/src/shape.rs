@@ -1,5 +1,10 @@
 //! The shape of a task, and the checks of an update against it.
 
+use crate::errors::{LayoutError, MemberCountError, UpdateError};
+
+/// The smallest permitted `max_clients`.
+pub const MIN_CLIENTS: u32 = 1_000;
+
 /// The largest permitted `max_clients`.
 pub const MAX_CLIENTS: u32 = 500_000;
 
@@ -11,84 +16,6 @@ pub const MAX_DIMENSION: usize = 1 << 25;
 pub(crate) struct Shape {
     pub dimension: usize,
     pub value_bits: u32,
-    pub max_clients: u32,
-}
-
-/// A task parameter is outside its permitted range.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LayoutError {
-    /// The dimension is zero or above [`MAX_DIMENSION`].
-    #[error("dimension is {0}; it must be between 1 and {MAX_DIMENSION}")]
-    Dimension(usize),
-    /// The value width is not between 2 and 32 bits.
-    #[error("value_bits is {0}; it must be between 2 and 32")]
-    ValueBits(u32),
-    /// The client limit is zero or above [`MAX_CLIENTS`].
-    #[error("max_clients is {0}; it must be between 1 and {MAX_CLIENTS}")]
-    MaxClients(u32),
-    /// The client limit is below [`crate::MIN_CLIENTS`].
-    #[error("max_clients is {0}; it must be at least {minimum}", minimum = crate::MIN_CLIENTS)]
-    TooFewClients(u32),
-    /// The norm bound is zero, exceeds the norm of every update, or lets a sum exceed 64 bits.
-    #[error(
-        "norm_bound is {actual}; with this dimension, value_bits and max_clients it must be between 1 and {maximum}"
-    )]
-    NormBound {
-        /// The requested bound.
-        actual: u64,
-        /// The largest permitted bound.
-        maximum: u64,
-    },
-    /// Without a norm bound, the sum of accepted uploads could exceed 64 bits.
-    #[error(
-        "with this dimension, value_bits and max_clients, a sum of accepted uploads could exceed 64 bits; lower one of them, or set a norm_bound of at most {maximum}"
-    )]
-    NormBoundRequired {
-        /// The largest permitted bound.
-        maximum: u64,
-    },
-}
-
-/// An update does not fit the layout.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum UpdateError {
-    /// The update has the wrong number of values.
-    #[error("the update has {actual} values, but the task's dimension is {expected}")]
-    Length {
-        /// The task's dimension.
-        expected: usize,
-        /// The length of the update.
-        actual: usize,
-    },
-    /// The values that clipping must not change exceed the norm bound by themselves.
-    #[error(
-        "the update's exact values, such as its weight and its integer tensors, exceed the task's norm_bound of {norm_bound}; reduce them, and check the schema against the task"
-    )]
-    ExactNorm {
-        /// The task's bound.
-        norm_bound: u64,
-    },
-    /// A value does not fit `value_bits`. The value is secret, so the error omits it.
-    #[error(
-        "the value at index {index} is outside the task's range {minimum}..={maximum}; clip the update to that range"
-    )]
-    Range {
-        /// The index of the first such value.
-        index: usize,
-        /// The smallest permitted value.
-        minimum: i32,
-        /// The largest permitted value.
-        maximum: i32,
-    },
-}
-
-/// A sum has more members than the layout can hold.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("member_count is {member_count}, but max_clients is {max_clients}")]
-pub struct MemberCountError {
-    /// The number of updates in the sum.
-    pub member_count: u32,
-    /// The layout's limit.
     pub max_clients: u32,
 }
 

@@ -1,0 +1,94 @@
+//! The sum of the members' commitments to each row, which a result must open.
+
+use std::fmt;
+
+use crate::errors::Rejection;
+use crate::group::{Addend, IDENTITY, Point, decode_addends, decode_points, encode_points};
+use crate::header::{Header, compute_commitments_digest};
+use crate::keystream::derive_digest;
+use crate::layout::Layout;
+
+/// One point for each row.
+#[derive(Clone)]
+pub struct RowSums(Vec<Point>);
+
+impl RowSums {
+    /// Returns the empty sums.
+    pub fn new(layout: &Layout) -> Self {
+        Self(vec![IDENTITY; layout.row_count()])
+    }
+
+    /// The size of the encoding in bytes.
+    pub fn get_encoded_size(layout: &Layout) -> usize {
+        32 * layout.row_count()
+    }
+
+    /// Decodes the output of [`Self::to_bytes`].
+    pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, Rejection> {
+        let points = (bytes.len() == Self::get_encoded_size(layout))
+            .then(|| decode_points(bytes.as_chunks().0));
+        points.flatten().map(Self).ok_or(Rejection::Encoding)
+    }
+
+    /// Encodes each sum, in 32 bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_points(&self.0).into_flattened()
+    }
+
+    /// Returns the digest that batch certificates and outcomes contain.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        compute_row_sums_digest(&self.to_bytes())
+    }
+
+    /// Adds the [`crate::Proof::row_commitments`] of `header`, without verifying their proof.
+    pub fn add_member(&mut self, header: &Header, commitments: &[u8]) -> Result<(), Rejection> {
+        if commitments.len() != 32 * self.0.len()
+            || compute_commitments_digest(commitments) != header.commitments_digest
+        {
+            return Err(Rejection::Damaged);
+        }
+        self.add_addends(&decode_addends(commitments.as_chunks().0).ok_or(Rejection::Encoding)?);
+        Ok(())
+    }
+
+    /// Adds the sums of other members.
+    ///
+    /// # Panics
+    ///
+    /// If `other` has another number of rows.
+    pub fn add_sums(&mut self, other: &Self) {
+        assert_eq!(self.0.len(), other.0.len(), "other has another row_count");
+        for (sum, addend) in self.0.iter_mut().zip(&other.0) {
+            *sum = sum.add_point(*addend);
+        }
+    }
+
+    pub(crate) fn add_addends(&mut self, addends: &[Addend]) {
+        for (sum, [plus, minus, cross, _]) in self.0.iter_mut().zip(addends) {
+            *sum = sum.add_affine(*plus, *minus, *cross);
+        }
+    }
+}
+
+impl PartialEq for RowSums {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_bytes() == other.to_bytes()
+    }
+}
+
+impl Eq for RowSums {}
+
+impl fmt::Debug for RowSums {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "RowSums({})",
+            blake3::Hash::from(self.compute_digest())
+        )
+    }
+}
+
+/// Returns [`RowSums::compute_digest`] from their encoding, without decoding a point.
+pub fn compute_row_sums_digest(bytes: &[u8]) -> [u8; 32] {
+    derive_digest("onesum v3 row sums", &[bytes])
+}
