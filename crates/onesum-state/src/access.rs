@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
-use onesum_protocol::{REPLICA_COUNT, SigningKey, Trust};
+use onesum_protocol::{SigningKey, Trust};
 use onesum_quorum::{HttpLink, Quorum};
 use onesum_storage::{
     BlobStore, BucketConfig, Ledger, LedgerConfig, StoreAddress, StoreOptions, StoreSet,
@@ -19,7 +19,7 @@ use url::Url;
 use zeroize::Zeroizing;
 
 use crate::error::{Result, StateError};
-use crate::ledger::{load_epochs, read_map, read_ratchet_id};
+use crate::ledger::read_map;
 use crate::metered::CallMetrics;
 
 /// The part of an aggregator's configuration that reaches the ledger, the stores and the replicas.
@@ -31,7 +31,7 @@ pub struct ClusterAccess {
     /// The path of the key that signs receipts, watermarks and ledger marks.
     pub receipt_key: PathBuf,
     /// The launchers, by replica index.
-    pub enclave_urls: [Url; REPLICA_COUNT],
+    pub enclave_urls: Vec<Url>,
     /// The node's client certificate, and the authority of the other nodes.
     pub internal_tls: ClientTls,
     /// The SQLite file or the etcd cluster.
@@ -106,8 +106,7 @@ impl Dependencies {
 pub enum UnreachableLedger {
     /// It returns the ledger's error.
     Fail,
-    /// It keeps the configured epoch, and no map. Only a node may do so: it follows the ledger's
-    /// map, and its first read of a later epoch fails with [`StateError::EpochChanged`].
+    /// It applies no map. Only a node may do so, since it follows the ledger's map.
     Ignore,
 }
 
@@ -125,7 +124,7 @@ impl ClusterAccess {
         Ok(receipt_key)
     }
 
-    /// Reads the trust file, which describes epoch 0.
+    /// Reads the trust file, which has no link.
     pub fn load_trust(&self) -> Result<Trust, StateError> {
         let text =
             std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;
@@ -171,9 +170,8 @@ impl ClusterAccess {
         ledger
     }
 
-    /// Also moves `trust` to the ledger's epoch, and applies the ledger's map, if it has one. It
-    /// compares nothing with the replicas.
-    pub async fn open_dependencies(&self, trust: &mut Trust) -> Result<Dependencies> {
+    /// Also applies the ledger's map, if it has one. It compares nothing with the replicas.
+    pub async fn open_dependencies(&self, trust: &Trust) -> Result<Dependencies> {
         let dependencies = (self.open_dependencies_with(trust, UnreachableLedger::Fail)).await?;
         let map = dependencies.blobs.stores().get_map();
         let stores = map.iter().flat_map(|map| map.stores.values());
@@ -188,9 +186,16 @@ impl ClusterAccess {
     /// Like [`Self::open_dependencies`], with a choice of what a failed read of the ledger does.
     pub async fn open_dependencies_with(
         &self,
-        trust: &mut Trust,
+        trust: &Trust,
         unreachable_ledger: UnreachableLedger,
     ) -> Result<Dependencies> {
+        let replica_count = usize::from(trust.task.replica_set().replica_count());
+        if self.enclave_urls.len() != replica_count {
+            return Err(StateError::Config(format!(
+                "enclave_urls has {} entries, but the trust file has {replica_count} replicas",
+                self.enclave_urls.len()
+            )));
+        }
         let (ledger, call_metrics) = (self.open_ledger().await?, CallMetrics::default());
         let store_metrics = call_metrics.clone();
         let options = StoreOptions {
@@ -201,26 +206,14 @@ impl ClusterAccess {
             })),
         };
         let stores = StoreSet::new(self.open_volumes()?, options);
-        let ratchet_id = match tokio::try_join!(
-            load_epochs(&*ledger, trust),
-            read_map(&*ledger),
-            read_ratchet_id(&*ledger),
-        ) {
-            Ok((latest_trust, map, ratchet_id)) => {
-                *trust = latest_trust;
-                if let Some(map) = map {
-                    stores.apply_map(&map)?;
-                }
-                ratchet_id
-            }
-            Err(StateError::Ledger(_)) if unreachable_ledger == UnreachableLedger::Ignore => None,
+        match read_map(&*ledger).await {
+            Ok(Some(map)) => drop(stores.apply_map(&map)?),
+            Ok(None) => {}
+            Err(StateError::Ledger(_)) if unreachable_ledger == UnreachableLedger::Ignore => {}
             Err(error) => return Err(error),
-        };
+        }
         let links = HttpLink::connect_replicas(&self.enclave_urls, &self.internal_tls)?;
         let quorum = Quorum::with_links(trust.clone(), call_metrics.meter_links(links));
-        if let Some(ratchet_id) = ratchet_id {
-            quorum.require_ratchet(ratchet_id);
-        }
         let dependencies = Dependencies::new(
             call_metrics.meter_ledger(ledger),
             self.ledger.list_endpoints(),

@@ -1,7 +1,7 @@
 //! Failures to read the shared state, or to compare it with the replicas.
 
 use onesum_protocol::{
-    DecodeError, Digest, EpochChain, EpochError, PublicKey, RoundNumber, VerificationError,
+    DecodeError, Digest, EpochError, PublicKey, RoundNumber, VerificationError,
 };
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError, LedgerId};
@@ -24,14 +24,20 @@ pub enum StateError {
         "the ledger lost records that this process had read; restart the process so that it recovers"
     )]
     LedgerRewound,
-    #[error("the ledger is now in epoch {}; restart the process so that it joins that", .0.0.len())]
-    EpochChanged(EpochChain),
-    #[error("the epoch chain is invalid: {0}")]
+    #[error("the ledger is now in another epoch; restart the process so that it joins that")]
+    EpochChanged,
+    #[error("the enclave replicas have yet to sign the genesis or recovery of the ledger's epoch")]
+    LinkPending,
+    #[error("the chain is invalid: {0}")]
     Epoch(#[from] EpochError),
     #[error(
         "an earlier release wrote the ledger; stop every node and run `onesum migrate` on the directory that `onesum init` created, or run that release again"
     )]
     UnmigratedLedger,
+    #[error(
+        "a build between releases 0.4.0 and 0.5.0 wrote the ledger, and its format has no migration; run that build again, or create a new deployment"
+    )]
+    UnreleasedLedger,
     #[error("{}", LedgerMismatch::Unformatted)]
     EmptyLedger,
     #[error(transparent)]
@@ -40,7 +46,7 @@ pub enum StateError {
     LedgerContended,
     #[error("other writers kept replacing the ledger mark of enclave replica {0}")]
     MarkContended(u8),
-    #[error("enclave replicas kept losing or replacing the ledger mark that they had stored")]
+    #[error("enclave replicas kept joining while the ledger mark was being stored")]
     MarkUnconfirmed,
     #[error(
         "the enclave replicas serve another ledger, on which aggregators are running; to test a restore, use other `enclave_urls`; to move the task to this ledger, stop those aggregators and repeat this command"
@@ -132,7 +138,8 @@ impl StepError for StateError {
                     | Self::UnmigratedLedger
                     | Self::LedgerRewound
                     | Self::LedgerMismatch(_)
-                    | Self::EpochChanged(_)
+                    | Self::EpochChanged
+                    | Self::UnreleasedLedger
                     | Self::Epoch(_)
                     | Self::CorruptRecord { .. }
             ),

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_protocol::REPLICA_COUNT;
 use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
 use onesum_storage::{
     Backend, BackendError, BlobName, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId,
@@ -34,14 +33,15 @@ pub struct CallMetrics {
 impl CallMetrics {
     pub(crate) fn meter_links(
         &self,
-        links: [Arc<dyn ReplicaLink>; REPLICA_COUNT],
-    ) -> [Arc<dyn ReplicaLink>; REPLICA_COUNT] {
-        std::array::from_fn(|index| {
+        links: Vec<Arc<dyn ReplicaLink>>,
+    ) -> Vec<Arc<dyn ReplicaLink>> {
+        let meter_link = |(index, inner)| {
             Arc::new(Metered {
-                inner: links[index].clone(),
+                inner,
                 meter: self.add_meter("replica", "calls to an enclave replica", Some(index)),
             }) as _
-        })
+        };
+        links.into_iter().enumerate().map(meter_link).collect()
     }
 
     pub(crate) fn meter_store(&self, id: StoreId, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {

@@ -1,70 +1,148 @@
-//! The ledger's epoch: the chain, the change to a new epoch, and the evidence that demands one.
+//! The changes of the ledger's links and epoch, and the evidence that demands a new epoch.
 
-use std::time::Duration;
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Witness};
+use onesum_quorum::LinkRequest;
+use onesum_storage::{ClusterMap, Transaction};
 
-use onesum_protocol::{Document, Statement, Task, Trust, Witness};
-use onesum_storage::{ClusterMap, Ledger, Transaction};
-
-use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
+use super::head::{Head, delete_leases, put_schedule, require_unchanged};
 use super::keys;
+use super::links::LinkRecord;
 use super::map::get_round_duration;
-use super::records::Clock;
-use super::versioned::{Versioned, read_epoch_chain};
-use crate::error::Result;
+use super::records::{Clock, Schedule};
+use super::versioned::Versioned;
 
-/// Returns `trust` at the ledger's epoch.
-pub async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Trust> {
-    Ok(trust.with_epochs(&read_epoch_chain(ledger).await?)?)
-}
-
-/// Builds the transaction that gives an empty ledger `map`, and opens the first round of the epoch `task`.
-pub fn build_ledger_start(task: &Task, map: &ClusterMap) -> Transaction {
+/// Builds the transaction that gives an empty ledger `map`, the chain of `task` and the pending `genesis`,
+/// and opens the first round of the last epoch of `task`.
+pub fn build_ledger_start(
+    task: &Task,
+    map: &ClusterMap,
+    genesis: Option<&LinkRequest>,
+) -> Transaction {
     let start = (Transaction::new().require_absent(keys::SCHEDULE)).put(keys::MAP, map.encode());
-    put_first_round(start, task, get_round_duration(map))
+    let schedule = build_schedule(task, task.parameters().first_round);
+    let clock = Clock::start(get_round_duration(map));
+    put_links(put_schedule(start, schedule, clock), task, genesis)
 }
 
-/// Builds the transaction that drops every unfinished round of `head`, and opens the first round of
-/// the epoch `task`. It fails every later write of a process in the old epoch. The evidence of a halt
-/// and `witness` become the pending witness, for the new epoch to check.
-pub fn build_epoch_start(head: &Head, witness: Option<Witness>, task: &Task) -> Transaction {
-    let mut unchanged = head.require_same_witnesses(head.require_open_round());
-    // No replica or device accepts an outcome of an epoch that the chain of `task` lacks.
-    if (head.last_certificate()).is_some_and(|last| !last.statement.belongs_to(task)) {
-        unchanged = unchanged.delete(keys::OUTCOME);
+/// Extends `transaction` to give the ledger of an earlier release the current version and the pending
+/// `genesis`, and to delete the records of its rounds. `task` has the ledger's epochs.
+pub fn put_migrated_start(
+    transaction: Transaction,
+    task: &Task,
+    open_round: RoundNumber,
+    genesis: &LinkRequest,
+) -> Transaction {
+    let transaction = (delete_rounds(transaction).delete(keys::LEGACY_EPOCHS))
+        .put(keys::SCHEDULE, build_schedule(task, open_round).to_bytes());
+    put_links(transaction, task, Some(genesis))
+}
+
+impl Head {
+    /// Builds the transaction that makes `request` the pending link, unless the links have changed.
+    pub fn build_link_request(&self, request: &LinkRequest) -> Transaction {
+        let transaction = self.require_same_links(Transaction::new());
+        put_links(transaction, &self.trust.task, Some(request))
     }
-    // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
-    let mut lineage = head.get_lineage();
-    unchanged = match std::mem::take(&mut lineage.generation) {
-        0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
-        _ => head.put_lineage(unchanged, &lineage),
+
+    /// Like [`Self::build_link_request`], for a request that begins an epoch. It fails every later batch
+    /// and outcome of a process in the old epoch.
+    pub fn build_recovery_request(&self, request: &LinkRequest) -> Transaction {
+        (self.build_link_request(request))
+            .require_version(keys::SCHEDULE, self.schedule.version)
+            .put(keys::SCHEDULE, self.schedule.value.to_bytes())
+    }
+
+    /// Builds the transaction that records the chain of `task`, which adds a genesis or roster changes of
+    /// this epoch. It drops the rounds that a genesis skips, and a pending link that cannot follow the chain.
+    pub(crate) fn build_chain_extension(&self, task: &Task) -> Transaction {
+        let pending = (self.links.pending.as_ref())
+            .filter(|request| Some(request.to_proposal().previous_digest) == task.link_digest());
+        let transaction = put_links(self.require_same_links(Transaction::new()), task, pending);
+        match task.parameters().first_round > self.open_round() {
+            true => self.put_first_round(transaction, task),
+            false => transaction,
+        }
+    }
+
+    /// Builds the transaction that records the chain of `task`, drops every unfinished round, and opens the
+    /// first round of that chain's last epoch.
+    ///
+    /// The evidence of a halt becomes the pending witness, for the new epoch to check. So does the
+    /// replicas' `last_outcome` if the ledger lacks it, since the gap begins after it.
+    pub fn build_epoch_start(
+        &self,
+        task: &Task,
+        last_outcome: Option<&Certificate<Outcome>>,
+    ) -> Transaction {
+        let mut transaction = self.require_same_witnesses(self.require_same_links(Transaction::new()));
+        // No replica or device accepts an outcome under a link that the chain of `task` lacks.
+        if (self.last_certificate()).is_some_and(|last| last.verify(task).is_err()) {
+            transaction = transaction.delete(keys::OUTCOME);
+        }
+        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
+        let mut lineage = self.get_lineage();
+        transaction = match std::mem::take(&mut lineage.generation) {
+            0 => require_unchanged(transaction, keys::LINEAGE, &self.lineage),
+            _ => self.put_lineage(transaction, &lineage),
+        };
+        let last_round = self.last_certificate().map(|last| last.statement.round());
+        let unrecorded = (last_outcome.filter(|last| Some(last.statement.round()) > last_round))
+            .map(|last| build_witness(last.clone()));
+        let witnesses = self.merge_witnesses().into_iter().chain(unrecorded);
+        if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
+            transaction = transaction.put(keys::PENDING_WITNESS, witness.to_bytes());
+        }
+        let transaction = (transaction.delete(keys::ROLLBACK))
+            .delete_prefix(keys::MODEL_PREFIX)
+            .delete_prefix(keys::NODE_PREFIX);
+        self.put_first_round(put_links(transaction, task, None), task)
+    }
+
+    /// Extends `transaction` to fail if the chain or the pending link has changed.
+    pub fn require_same_links(&self, transaction: Transaction) -> Transaction {
+        transaction.require_version(keys::LINKS, self.links.version)
+    }
+
+    fn put_first_round(&self, transaction: Transaction, task: &Task) -> Transaction {
+        put_schedule(
+            delete_rounds(transaction.require_version(keys::SCHEDULE, self.schedule.version)),
+            build_schedule(task, task.parameters().first_round),
+            Clock::start(self.get_round_duration()),
+        )
+    }
+}
+
+fn build_schedule(task: &Task, open_round: RoundNumber) -> Schedule {
+    Schedule {
+        task_id: task.id(),
+        open_round,
+    }
+}
+
+fn put_links(transaction: Transaction, task: &Task, pending: Option<&LinkRequest>) -> Transaction {
+    let record = LinkRecord {
+        chain: task.to_chain(),
+        pending: pending.cloned(),
     };
-    let witnesses = head.merge_witnesses().into_iter().chain(witness);
-    if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
-        unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
-    }
-    put_first_round(unchanged, task, head.get_round_duration())
+    transaction.put(keys::LINKS, record.to_bytes())
 }
 
-fn put_first_round(transaction: Transaction, task: &Task, duration: Duration) -> Transaction {
+fn delete_rounds(transaction: Transaction) -> Transaction {
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,
-        keys::MODEL_PREFIX,
-        keys::NODE_PREFIX,
         keys::REPLICA_PREFIX,
         keys::CONFIRMATION_PREFIX,
     ];
-    (prefixes.into_iter())
-        .fold(
-            put_schedule(
-                delete_leases(transaction),
-                build_first_schedule(task),
-                Clock::start(duration),
-            ),
-            Transaction::delete_prefix,
-        )
-        .delete(keys::ROLLBACK)
-        .put(keys::EPOCHS, task.to_chain().to_bytes())
+    (prefixes.into_iter()).fold(delete_leases(transaction), Transaction::delete_prefix)
+}
+
+/// Returns a witness of only `certificate`.
+pub fn build_witness(certificate: Certificate<Outcome>) -> Witness {
+    Witness {
+        outcome: Some(certificate),
+        ..Witness::default()
+    }
 }
 
 /// Builds the transaction that halts the epoch of `head`, and adds `witness` to the evidence.

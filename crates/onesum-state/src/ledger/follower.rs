@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use onesum_protocol::Task;
 use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position, StoreSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::links::LedgerTrust;
 use super::mirror::{MIRRORED_PREFIXES, Mirror};
 use super::view::LedgerView;
 use crate::error::{LedgerMismatch, Result, StateError};
@@ -34,8 +34,8 @@ const MAX_DELIVERY_TIME: Duration = Duration::from_secs(600);
 pub struct LedgerFollower {
     /// The ledger to follow.
     pub ledger: Arc<dyn Ledger>,
-    /// The task in this process's epoch.
-    pub task: Task,
+    /// It gets each chain before the view does.
+    pub trust: LedgerTrust,
     /// It gets each map before the view does.
     pub stores: StoreSet,
     /// The view to update.
@@ -54,7 +54,7 @@ struct WatchProgress {
 impl LedgerFollower {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        let mut mirror = Mirror::new(&*self.ledger, &self.task, &self.stores, &self.view);
+        let mut mirror = Mirror::new(&self.trust, &self.stores, &self.view);
         loop {
             let started_at = Instant::now();
             match self.follow_history(&mut mirror).await {
@@ -73,7 +73,7 @@ impl LedgerFollower {
     async fn follow_history(&self, mirror: &mut Mirror<'_>) -> Result<()> {
         let read_at = Instant::now();
         let snapshot = self.ledger.read_snapshot(&MIRRORED_PREFIXES).await?;
-        if !mirror.apply_snapshot(snapshot.records, read_at).await? {
+        if !mirror.apply_snapshot(snapshot.records, read_at)? {
             return Err(StateError::EmptyLedger);
         }
         let progress = WatchProgress {

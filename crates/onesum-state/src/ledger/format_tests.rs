@@ -4,6 +4,7 @@ use onesum_protocol::testing::fingerprint_layout;
 
 use super::decision_records::DecisionClock;
 use super::decisions::DecisionVersion;
+use super::links::LinkRecord;
 use super::records::*;
 use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::retention::Retention;
@@ -12,6 +13,7 @@ use super::retention::Retention;
 fn no_format_changes_without_its_version() {
     let actual = vec![
         fingerprint_layout::<Schedule>(),
+        fingerprint_layout::<LinkRecord>(),
         fingerprint_layout::<Clock>(),
         fingerprint_layout::<NodeRecord>(),
         fingerprint_layout::<RangeRecord>(),

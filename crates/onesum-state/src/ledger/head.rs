@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onesum_protocol::{
     Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
-    RoundNumber, Task, Witness,
+    RoundNumber, Trust, Witness,
 };
 use onesum_storage::{
     ClusterMap, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
@@ -14,23 +14,31 @@ use onesum_storage::{
 use tokio::time::Instant;
 
 use super::keys;
+use super::links::{LedgerTrust, Links};
 use super::records::{
     Clock, Duty, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
 };
-use super::replica_records::{RatchetRecord, UnconfirmedStart};
+use super::replica_records::UnconfirmedStart;
 use super::retention::Retention;
-use super::versioned::{Versioned, decode_map, read_epoch_chain};
+use super::versioned::{Versioned, decode_map};
 use crate::error::{Result, StateError};
 
 /// How many records of lost rounds and models an outcome deletes. A restore can leave more, which
 /// the next outcomes delete.
 const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
 
+/// The version of the builds between releases 0.4.0 and 0.5.0, which has no migration.
+const UNRELEASED_VERSION: u8 = 6;
+
 /// The records under `head/`, as of one ledger version.
 #[derive(Clone, Debug)]
 pub struct Head {
-    /// The epoch and the open round.
+    /// The task and the open round.
     pub schedule: Versioned<Schedule>,
+    /// The chain and the pending link.
+    pub links: Arc<Links>,
+    /// The trust file with that chain.
+    pub trust: Arc<Trust>,
     /// The cluster map.
     pub map: Versioned<Arc<ClusterMap>>,
     /// The open round's clock, and its leader.
@@ -58,12 +66,8 @@ pub struct Head {
     pub rollback: Option<Versioned<Witness>>,
     /// Certificates that have yet to be compared with the replicas. They pause the epoch.
     pub pending_witness: Option<Versioned<Witness>>,
-    /// The id of the epoch's ratchet, once a node has recorded it.
-    pub ratchet: Option<Versioned<RatchetRecord>>,
     /// Present while decisions wait for the confirmation of the replicas' states.
     pub unconfirmed_start: Option<Versioned<UnconfirmedStart>>,
-    /// The epoch's first round, unless this is epoch 0.
-    pub epoch_start: Option<RoundNumber>,
     /// The bytes of one upload, on which the deadline after a restart depends.
     pub upload_size: usize,
     /// The snapshot holds every write that had finished by this time, and possibly later ones.
@@ -71,22 +75,21 @@ pub struct Head {
 }
 
 impl Head {
-    /// Reads the head of the ledger of `task`, or `None` if the ledger is empty.
-    pub async fn read(ledger: &dyn Ledger, task: &Task) -> Result<Option<Self>> {
+    /// Reads the head of the ledger of `trust`, or `None` if the ledger is empty.
+    pub async fn read(ledger: &dyn Ledger, trust: &LedgerTrust) -> Result<Option<Self>> {
         let read_at = Instant::now();
         let records = ledger.scan(keys::HEAD_PREFIX, "").await?;
-        Self::decode(ledger, task, &records.iter().collect::<Vec<_>>(), read_at).await
+        Self::decode(trust, &records.iter().collect::<Vec<_>>(), read_at)
     }
 
     /// Like [`Self::read`], but an empty ledger is an error.
-    pub async fn read_required(ledger: &dyn Ledger, task: &Task) -> Result<Self> {
-        (Self::read(ledger, task).await?).ok_or(StateError::EmptyLedger)
+    pub async fn read_required(ledger: &dyn Ledger, trust: &LedgerTrust) -> Result<Self> {
+        (Self::read(ledger, trust).await?).ok_or(StateError::EmptyLedger)
     }
 
-    /// Like [`Self::read`], for all `records` under `head/`. It reads `ledger` only to explain an error.
-    pub async fn decode(
-        ledger: &dyn Ledger,
-        task: &Task,
+    /// Like [`Self::read`], for all `records` under `head/`.
+    pub fn decode(
+        trust: &LedgerTrust,
         records: &[&Record],
         read_at: Instant,
     ) -> Result<Option<Self>> {
@@ -98,19 +101,26 @@ impl Head {
         let Some((schedule, clock)) = find(keys::SCHEDULE).zip(find(keys::CLOCK)) else {
             return Ok(None);
         };
-        if (1..Schedule::VERSION)
-            .any(|version| schedule.value.get(Schedule::MAGIC.len()) == Some(&version))
-        {
-            return Err(StateError::UnmigratedLedger);
+        match schedule.value.get(Schedule::MAGIC.len()) {
+            Some(&UNRELEASED_VERSION) => return Err(StateError::UnreleasedLedger),
+            Some(1..UNRELEASED_VERSION) => return Err(StateError::UnmigratedLedger),
+            _ => {}
         }
         let schedule = Versioned::<Schedule>::decode(schedule)?;
-        if schedule.value.task_digest != task.digest() {
-            return Err(explain_task_mismatch(ledger, schedule.value.task_digest, task).await?);
+        if schedule.value.task_id != trust.root().id() {
+            return Err(StateError::WrongTask {
+                ledger: schedule.value.task_id.0,
+                trust: trust.root().id().0,
+            });
         }
-        let map = find(keys::MAP).ok_or_else(|| StateError::CorruptRecord {
-            key: keys::MAP.into(),
-            reason: "it is missing".into(),
-        })?;
+        let find_required = |key: &str| {
+            find(key).ok_or_else(|| StateError::CorruptRecord {
+                key: key.into(),
+                reason: "it is missing".into(),
+            })
+        };
+        let links = trust.decode_links(find_required(keys::LINKS)?)?;
+        let task = &links.trust.task;
         let nodes = list_under(keys::NODE_PREFIX)
             .map(|(name, record)| Ok((name.to_owned(), Versioned::decode(record)?.value)));
         let models = list_under(keys::MODEL_PREFIX)
@@ -121,7 +131,9 @@ impl Head {
             .map(|(duty, record)| Ok((duty, Versioned::decode(record)?)));
         let mut head = Self {
             schedule,
-            map: decode_map(map)?,
+            links: Arc::clone(&links),
+            trust: Arc::clone(&links.trust),
+            map: decode_map(find_required(keys::MAP)?)?,
             clock: Versioned::decode(clock)?,
             nodes: nodes.collect::<Result<_>>()?,
             leases: leases.collect::<Result<_>>()?,
@@ -139,12 +151,10 @@ impl Head {
             pending_witness: find(keys::PENDING_WITNESS)
                 .map(Versioned::decode)
                 .transpose()?,
-            ratchet: find(keys::RATCHET).map(Versioned::decode).transpose()?,
             unconfirmed_start: find(keys::UNCONFIRMED_START)
                 .map(Versioned::decode)
                 .transpose()?,
-            epoch_start: task.epoch().map(|epoch| epoch.parameters.first_round),
-            upload_size: task.layout().upload_size(),
+            upload_size: task.compute_upload_size(task.replica_set().replica_count()),
             read_at,
         };
         let retained_rounds = head.map.value.task.retained_rounds;
@@ -221,9 +231,10 @@ impl Head {
             .put(keys::LINEAGE, lineage.to_bytes())
     }
 
-    /// Whether the pending round is closed, and no witness halts or pauses the epoch.
+    /// Whether the pending round is closed, and no witness or pending recovery halts or pauses the epoch.
     pub fn can_finalize(&self) -> bool {
         self.pending_round() < self.open_round()
+            && self.links.has_epoch_link()
             && self.rollback.is_none()
             && self.pending_witness.is_none()
             && self.unconfirmed_start.is_none()
@@ -252,7 +263,12 @@ impl Head {
     /// The epoch's first round without an outcome.
     pub fn pending_round(&self) -> RoundNumber {
         let next_round = (self.last_certificate()).map(|last| last.statement.round().next());
-        (next_round.max(self.epoch_start)).unwrap_or(RoundNumber::FIRST)
+        next_round.map_or(self.first_round(), |round| round.max(self.first_round()))
+    }
+
+    /// The first round of the chain's last epoch.
+    pub fn first_round(&self) -> RoundNumber {
+        self.trust.task.parameters().first_round
     }
 
     /// Whether this snapshot lacks a write that `other` holds. Versions alone do not show that,
@@ -263,15 +279,18 @@ impl Head {
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
             || self.map.value.version < other.map.value.version
-            || (self.rollback.is_none() && other.rollback.is_some())
+            || self.trust.task.links().len() < other.trust.task.links().len() && other.links.has_epoch_link()
+            || (self.rollback.is_none() && other.rollback.is_some() && !other.links.awaits_recovery())
             || (other.models.range(self.pending_round()..))
                 .any(|(&round, model)| self.find_model(round) != Some(model.value.0))
     }
 
     /// The `previous_digest` of the pending round's outcome.
     pub fn compute_chain_digest(&self) -> Digest {
-        if self.epoch_start == Some(self.pending_round()) {
-            return self.schedule.value.task_digest;
+        if let Some(epoch) = self.trust.task.epoch()
+            && epoch.first_round == self.pending_round()
+        {
+            return epoch.last_outcome_digest;
         }
         self.last_certificate()
             .map_or_else(Digest::default, |last| last.statement.digest())
@@ -354,23 +373,6 @@ impl Head {
     }
 }
 
-async fn explain_task_mismatch(
-    ledger: &dyn Ledger,
-    ledger_digest: Digest,
-    task: &Task,
-) -> Result<StateError> {
-    let chain = read_epoch_chain(ledger).await?;
-    let root_digest = (chain.0.first()).map_or(ledger_digest, |link| link.epoch.previous_digest);
-    Ok(if root_digest == task.root().digest() {
-        StateError::EpochChanged(chain)
-    } else {
-        StateError::WrongTask {
-            ledger: root_digest,
-            trust: task.root().digest(),
-        }
-    })
-}
-
 pub(crate) fn require_unchanged<T>(
     transaction: Transaction,
     key: &str,
@@ -385,13 +387,6 @@ pub(crate) fn require_unchanged<T>(
 /// Extends `transaction` to return every duty to the leader.
 pub(crate) fn delete_leases(transaction: Transaction) -> Transaction {
     (Duty::ALL.map(keys::get_lease_key).into_iter()).fold(transaction, Transaction::delete)
-}
-
-pub(crate) fn build_first_schedule(task: &Task) -> Schedule {
-    Schedule {
-        task_digest: task.digest(),
-        open_round: task.parameters().first_round,
-    }
 }
 
 pub(crate) fn put_schedule(

@@ -4,23 +4,23 @@
 //! |---|---|---|
 //! | `decision-clock` | `DecisionClock` | before a series of changes under `revoked/` |
 //! | `confirmations/NONCE/DIGEST` | `ConfirmationBatch` | while `head/replicas/unconfirmed` exists, and deleted with it |
-//! | `epochs` | the epoch chain | when an epoch begins |
 //! | `head/schedule` | `Schedule` | when a round closes; every batch requires its version |
 //! | `head/clock` | `Clock` | twice a second by the leader |
 //! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
 //! | `head/announcer`, `head/finalizer`, `head/maintainer` | `LeaseRecord` | once a second by a node whose duty takes longer than that |
 //! | `head/lineage` | `Lineage` | by `onesum revoke`, `onesum restore` and `onesum activate` |
+//! | `head/links` | the chain, and any pending link | by a command that requests a link, and once the replicas have created one |
 //! | `head/lost/N` | empty | by recovery, if the log of round N lacks members |
 //! | `head/map` | the cluster map | by commands, and again after a restore has lost it |
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
-//! | `head/replicas/ratchet` | `RatchetRecord` | once in an epoch, before its first announcement |
 //! | `head/replicas/unconfirmed` | `UnconfirmedStart` | after a reboot of the replicas' hosts; deleted once their states are confirmed |
 //! | `head/retention` | `Retention` | with each change of the map, and after a restore has lowered the boundary |
 //! | `head/revocation-fence` | empty | after a series of revocations; every batch requires its version |
 //! | `head/revocations` | empty | with every change under `revoked/` |
 //! | `head/rollback` | a witness | if it shows that the replicas were rolled back |
 //! | `head/witness` | a witness | if it is ahead of the ledger; deleted once it is compared with the replicas |
+//! | `log-state` | the latest certified state of the replicas' log | before each outcome and link, and by `onesum restore` |
 //! | `refusals/N/PROCESS/K` | `Refusals` | only by release 0.2; kept for `retained_rounds` |
 //! | `reinstated/DEVICE` | `DecisionVersion` | by `onesum revoke --undo` |
 //! | `restored-revocations` | a count | only by the first build of 0.4.0 |
@@ -44,7 +44,12 @@ use super::records::{Duty, ProcessId};
 pub(crate) const DECISION_CLOCK: &str = "decision-clock";
 /// The prefix of the devices' confirmations of a start.
 pub const CONFIRMATION_PREFIX: &str = "confirmations/";
-pub(crate) const EPOCHS: &str = "epochs";
+/// The key of the epoch chain of releases 0.3 and 0.4.
+pub const LEGACY_EPOCHS: &str = "epochs";
+/// The key of the chain and the pending link.
+pub const LINKS: &str = "head/links";
+/// The key of the latest certified state of the replicas' log.
+pub const LOG_STATE: &str = "log-state";
 /// The prefix of the records that make up a [`Head`](super::Head).
 pub const HEAD_PREFIX: &str = "head/";
 /// The key of the [`Schedule`](super::Schedule).
@@ -62,10 +67,11 @@ pub const REVOCATIONS: &str = "head/revocations";
 pub(crate) const REVOCATION_FENCE: &str = "head/revocation-fence";
 /// The key of the [`Lineage`](super::Lineage).
 pub const LINEAGE: &str = "head/lineage";
-pub(crate) const ROLLBACK: &str = "head/rollback";
-pub(crate) const PENDING_WITNESS: &str = "head/witness";
+/// The key of the witness that halts the epoch.
+pub const ROLLBACK: &str = "head/rollback";
+/// The key of the witness that has yet to be compared with the replicas.
+pub const PENDING_WITNESS: &str = "head/witness";
 pub(crate) const REPLICA_PREFIX: &str = "head/replicas/";
-pub(crate) const RATCHET: &str = "head/replicas/ratchet";
 pub(crate) const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
 /// The prefix of the [`NodeRecord`](super::NodeRecord)s.
 pub const NODE_PREFIX: &str = "head/nodes/";

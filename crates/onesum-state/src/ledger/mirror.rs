@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use onesum_protocol::{RoundNumber, Task};
-use onesum_storage::{Change, Commit, Ledger, Record, StoreSet};
+use onesum_protocol::RoundNumber;
+use onesum_storage::{Change, Commit, Record, StoreSet};
 use tokio::time::Instant;
 
 use super::head::Head;
 use super::keys::{self, RoundKey};
+use super::links::LedgerTrust;
 use super::view::LedgerView;
 use crate::error::{Result, StateError};
 
@@ -17,8 +18,7 @@ pub(crate) const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_
 
 /// After an error, only [`Self::apply_snapshot`] may be called.
 pub(crate) struct Mirror<'a> {
-    ledger: &'a dyn Ledger,
-    task: &'a Task,
+    trust: &'a LedgerTrust,
     stores: &'a StoreSet,
     view: &'a LedgerView,
     head_records: BTreeMap<String, Record>,
@@ -26,14 +26,12 @@ pub(crate) struct Mirror<'a> {
 
 impl<'a> Mirror<'a> {
     pub fn new(
-        ledger: &'a dyn Ledger,
-        task: &'a Task,
+        trust: &'a LedgerTrust,
         stores: &'a StoreSet,
         view: &'a LedgerView,
     ) -> Self {
         Self {
-            ledger,
-            task,
+            trust,
             stores,
             view,
             head_records: BTreeMap::new(),
@@ -41,7 +39,7 @@ impl<'a> Mirror<'a> {
     }
 
     /// Takes the `records` of a read that began at `read_at`. Returns `false` if the ledger is empty.
-    pub(crate) async fn apply_snapshot(
+    pub(crate) fn apply_snapshot(
         &mut self,
         records: Vec<Record>,
         read_at: Instant,
@@ -51,7 +49,7 @@ impl<'a> Mirror<'a> {
         self.head_records = (head_records.into_iter())
             .map(|record| (record.key.clone(), record))
             .collect();
-        let Some(head) = self.decode_head(read_at).await? else {
+        let Some(head) = self.decode_head(read_at)? else {
             return Ok(false);
         };
         round_records.sort_unstable_by_key(|record| record.version);
@@ -93,7 +91,7 @@ impl<'a> Mirror<'a> {
             }
         }
         let head = match has_head_changed {
-            true => self.decode_head(previous.read_at).await?,
+            true => self.decode_head(previous.read_at)?,
             false => None,
         };
         let pending_round = head.as_ref().unwrap_or(&previous).pending_round();
@@ -114,9 +112,9 @@ impl<'a> Mirror<'a> {
     }
 
     /// Returns `None` only if the view has no head either. The stores follow the head's map.
-    async fn decode_head(&self, read_at: Instant) -> Result<Option<Head>> {
+    fn decode_head(&self, read_at: Instant) -> Result<Option<Head>> {
         let records: Vec<_> = self.head_records.values().collect();
-        let head = Head::decode(self.ledger, self.task, &records, read_at).await?;
+        let head = Head::decode(self.trust, &records, read_at)?;
         let is_rewound =
             |previous: Arc<Head>| head.as_ref().is_none_or(|head| head.is_behind(&previous));
         if self.view.head().is_some_and(is_rewound) {

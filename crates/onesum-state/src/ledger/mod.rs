@@ -10,6 +10,7 @@ mod format_tests;
 mod head;
 // Only this module builds keys. Tests also use them, to damage records and to select calls.
 pub mod keys;
+mod links;
 mod map;
 mod migration;
 mod mirror;
@@ -36,9 +37,11 @@ pub use decisions::{
     Baseline, CommandHistory, Decision, DecisionVersion, Decisions, hash_revoked_devices,
 };
 pub(crate) use epochs::build_halt;
-pub use epochs::{build_epoch_start, build_ledger_start, load_epochs};
+pub use epochs::{build_ledger_start, build_witness, put_migrated_start};
 pub use follower::LedgerFollower;
 pub use head::Head;
+pub(crate) use head::require_unchanged;
+pub use links::{LedgerTrust, Links, begins_epoch, compute_epoch_digest, compute_epoch_ordinal};
 pub use map::read_map;
 pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{
@@ -47,7 +50,6 @@ pub use records::{
 };
 pub use records::{LeaseRecord, RoundModel, Schedule};
 pub use replica_records::UnconfirmedStart;
-pub use replicas::read_ratchet_id;
 pub use retention::Retention;
 pub use revocations::{Revocations, read_revoked_devices, read_shards};
 pub use round_log::{AcceptedCommit, BatchStatus, Extent, RoundLog, matches_watermark};

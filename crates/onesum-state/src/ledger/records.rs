@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Digest, Document, Entry, MemberSet, ModelDigest, RoundNumber};
+use onesum_protocol::{Digest, Document, Entry, MemberSet, ModelDigest, RoundNumber, TaskId};
 use onesum_quorum::Exclusion;
 
 use super::decisions::CommandHistory;
@@ -25,8 +25,8 @@ impl fmt::Display for ProcessId {
 /// Which round takes uploads. Every earlier round is closed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
-    /// The digest of the ledger's epoch.
-    pub task_digest: Digest,
+    /// The ledger's task.
+    pub task_id: TaskId,
     /// The round that takes uploads.
     pub open_round: RoundNumber,
 }
@@ -36,7 +36,7 @@ impl Document for Schedule {
     const MAGIC: [u8; 4] = *b"1SLS";
     /// Every program reads this record before it writes, so this is also the ledger's version. Raise it
     /// whenever the previous release must not use the ledger; only `onesum migrate` accepts an earlier one.
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 /// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake

@@ -5,15 +5,6 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
 
-/// The id of the ratchet from which the epoch's announcements come.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct RatchetRecord(pub Digest);
-
-impl Document for RatchetRecord {
-    const NAME: &'static str = "ratchet record";
-    const MAGIC: [u8; 4] = *b"1SLH";
-}
-
 /// Delays every decision while too few replicas can show that their disks were not reverted.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct UnconfirmedStart {

@@ -1,5 +1,4 @@
-//! What the ledger records about the epoch's replicas: their ratchet,
-//! and the wait for evidence that their disks were not reverted.
+//! The wait for evidence that the replicas' disks were not reverted.
 
 use std::collections::BTreeSet;
 
@@ -8,25 +7,13 @@ use onesum_storage::{Ledger, Transaction};
 
 use super::head::{Head, require_unchanged};
 use super::keys;
-use super::replica_records::{ConfirmationBatch, RatchetRecord, UnconfirmedStart};
+use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::versioned::Versioned;
 use crate::error::Result;
 
 const NONCE_CONTEXT: &str = "onesum v4 confirmation nonce";
 
-/// Reads the ratchet id of the ledger's epoch, if it has recorded one.
-pub async fn read_ratchet_id(ledger: &dyn Ledger) -> Result<Option<Digest>> {
-    let record = ledger.get(keys::RATCHET).await?;
-    (record.map(|record| Ok(Versioned::<RatchetRecord>::decode(&record)?.value.0))).transpose()
-}
-
 impl Head {
-    /// Builds the transaction that records the epoch's ratchet, unless it has one.
-    pub fn build_ratchet_record(&self, ratchet_id: Digest) -> Transaction {
-        (self.require_open_round().require_absent(keys::RATCHET))
-            .put(keys::RATCHET, RatchetRecord(ratchet_id).to_bytes())
-    }
-
     /// Builds the transaction that replaces or deletes the unconfirmed start, unless that has changed.
     /// It also deletes the devices' confirmations.
     pub fn build_unconfirmed_start(&self, start: Option<&UnconfirmedStart>) -> Transaction {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::Task;
 use onesum_storage::{Ledger, Transaction};
 
 use super::head::Head;
+use super::links::LedgerTrust;
 use crate::error::{Result, StateError};
 
 /// Each conflict is another writer's progress, so only a defect or a flood of writers reaches this.
@@ -21,11 +21,11 @@ pub async fn run_transaction<
     F: Future<Output = Result<Option<Transaction>, E>>,
 >(
     ledger: &dyn Ledger,
-    task: &Task,
+    trust: &LedgerTrust,
     mut plan_step: impl FnMut(Arc<Head>) -> F,
 ) -> Result<Arc<Head>, E> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let head = Arc::new(Head::read_required(ledger, task).await?);
+        let head = Arc::new(Head::read_required(ledger, trust).await?);
         let Some(transaction) = plan_step(head.clone()).await? else {
             return Ok(head);
         };

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{Document, EpochChain};
-use onesum_storage::{ClusterMap, Ledger, Record, Version};
+use onesum_protocol::Document;
+use onesum_storage::{ClusterMap, Record, Version};
 
-use super::keys;
 use crate::error::{Result, StateError};
 
 /// A decoded record with the version that a transaction can require.
@@ -54,11 +53,4 @@ pub fn decode_migrated<Old: Document, New: Document + From<Old>>(
         }),
         Err(_) => Versioned::decode(record),
     }
-}
-
-/// Reads the chain without verifying it. It is empty in epoch 0.
-pub(crate) async fn read_epoch_chain(ledger: &dyn Ledger) -> Result<EpochChain> {
-    let record = ledger.get(keys::EPOCHS).await?;
-    let chain = record.as_ref().map(Versioned::decode).transpose()?;
-    Ok(chain.map(|chain| chain.value).unwrap_or_default())
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onesum_protocol::QUORUM_SIZE;
 use tokio::time::{Instant, sleep};
 
 use super::marks::{LedgerMarks, describe_replica_error};
@@ -26,6 +25,7 @@ impl LedgerMarks {
                 || marked.lineage.generation > head.get_lineage().generation
                 || self.check_ledger_in_map(&ledger_id, head).is_err()
         };
+        let peer_count = self.quorum.peer_count();
         let (mut contested, mut deadline) = (BTreeMap::new(), Instant::now() + CONTEST_DURATION);
         loop {
             let (is_last_pass, mut last_error) = (Instant::now() >= deadline, None);
@@ -50,7 +50,7 @@ impl LedgerMarks {
                     );
                     let expected = Some(held.statement);
                     match (self.quorum.swap_ledger_mark(index, expected, new.clone())).await {
-                        Ok(held) if held.as_ref() == Some(&new) => {}
+                        Ok(reply) if reply.held.as_ref() == Some(&new) => {}
                         Ok(_) => {
                             last_error = Some(StateError::MarkContended(index));
                             continue;
@@ -61,15 +61,15 @@ impl LedgerMarks {
                         }
                     }
                 }
-                // Two replicas include one of every quorum that an aggregator can reach.
-                if contested.insert(index, sequence).is_none() && contested.len() < QUORUM_SIZE {
+                // `peer_count` replicas include one of every quorum that an aggregator can reach.
+                if contested.insert(index, sequence).is_none() && contested.len() <= peer_count {
                     deadline = Instant::now() + CONTEST_DURATION;
                 }
             }
             let has_expired = is_last_pass && Instant::now() >= deadline;
             match last_error {
                 None if contested.is_empty() => return Ok(()),
-                Some(error) if has_expired && contested.len() < QUORUM_SIZE - 1 => {
+                Some(error) if has_expired && contested.len() < peer_count => {
                     return Err(error);
                 }
                 _ if has_expired => return Ok(()),

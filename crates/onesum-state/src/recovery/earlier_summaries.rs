@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
+use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, legacy};
 use onesum_storage::{LedgerId, StoreId};
 
 use super::marked_map::MarkedMap;
@@ -37,7 +37,7 @@ struct Progress<L> {
 /// The fields that version 2 added.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Evidence {
-    halt: Option<Witness>,
+    halt: Option<legacy::Witness>,
     is_contested: bool,
     earlier_keys: Vec<PublicKey>,
 }
@@ -82,7 +82,7 @@ impl<L: Into<Lineage>> Progress<L> {
             lineage: self.lineage.into(),
             pending_round: self.pending_round,
             models: self.models,
-            halt: evidence.halt,
+            halt: evidence.halt.map(|old| old.0),
             is_contested: evidence.is_contested,
             earlier_keys: evidence.earlier_keys,
             map: MarkedMap::Unmigrated {

@@ -1,7 +1,7 @@
 //! The rule that gives each round one history: every certificate that the deployment sees is a
 //! witness, whether it is in the ledger, a store, a backup or a request.
 //!
-//! A certificate is served only after three replicas hold it. So if three replicas lack or contradict
+//! A certificate is served only after a quorum holds it. So if a quorum lacks or contradicts
 //! one, their disks were reverted, or the deployment was started again from a copy. Nobody then knows
 //! which later rounds have keys, receipts or outcomes, so the epoch is halted.
 //!
@@ -11,22 +11,21 @@
 use std::sync::Arc;
 
 use onesum_protocol::{
-    Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Document, Hashable, Outcome, RoundNumber,
-    Statement, Task, Witness,
+    Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Document, Hashable, Outcome,
+    ROUNDS_PER_RECOVERY, RoundNumber, Task, Witness,
 };
 use onesum_quorum::Quorum;
 use onesum_storage::{BlobStore, CommitStatus, Ledger};
 
-use super::epoch::compute_first_round;
 use crate::blobs::build_outcome_directory;
 use crate::certificates::{find_latest_certificate, read_certificates};
 use crate::error::{Result, StateError};
-use crate::ledger::{Head, build_halt, run_transaction};
+use crate::ledger::{Head, LedgerTrust, build_halt, build_witness, run_transaction};
 
 /// The caller has verified the signatures of every witness that it passes.
 pub struct History {
-    /// The task in this process's epoch.
-    pub task: Task,
+    /// The trust file, and the ledger's links.
+    pub trust: LedgerTrust,
     /// The ledger that records a halt.
     pub ledger: Arc<dyn Ledger>,
     /// The replicas with which a witness is compared.
@@ -42,7 +41,7 @@ impl History {
         loop {
             let head = self.read_head().await?;
             let last_outcome = head.last_certificate();
-            if self.is_ahead_of(witness, last_outcome) {
+            if is_ahead_of(witness, &head.trust.task, last_outcome) {
                 let recorded = head.merge_witnesses();
                 if recorded.is_some_and(|recorded| recorded.merge(witness) == recorded) {
                     return Ok(());
@@ -54,7 +53,7 @@ impl History {
                 if status != CommitStatus::Conflict {
                     return Ok(());
                 }
-            } else if self.contradicts_history(witness, last_outcome).await? {
+            } else if (self.contradicts_history(witness, &head.trust.task, last_outcome)).await? {
                 return self.halt_epoch(witness).await;
             } else {
                 return Ok(());
@@ -65,31 +64,26 @@ impl History {
     /// Records the stores' latest certificate, of this epoch or of the one that would follow it.
     pub async fn record_stored_certificate(&self) -> Result<()> {
         let head = self.read_head().await?;
-        let find_latest = |round| find_latest_certificate(&self.blobs, &self.task, round);
+        let find_latest = |round| find_latest_certificate(&self.blobs, &head.trust.task, round);
         let (of_this_epoch, of_next_epoch) = tokio::try_join!(
             biased;
             find_latest(head.pending_round()),
-            find_latest(compute_first_round(head.open_round()))
+            find_latest(compute_next_epoch_start(head.open_round()))
         )?;
         let mut latest = of_next_epoch.or(of_this_epoch);
         while let Some(certificate) = latest {
-            let next_epoch_start = compute_first_round(certificate.statement.round());
+            let next_epoch_start = compute_next_epoch_start(certificate.statement.round());
             self.record_witness(&build_witness(certificate)).await?;
             latest = find_latest(next_epoch_start).await?;
         }
         Ok(())
     }
 
-    /// Halts the epoch if the replicas lack or contradict the ledger's certificate. This process must
-    /// not have passed that to [`Quorum`] yet.
+    /// Halts the epoch if the replicas lack or contradict the ledger's certificate.
     pub async fn check_ledger_certificate(&self) -> Result<()> {
-        if let Some(witness) = self
-            .read_head()
-            .await?
-            .last_certificate()
-            .cloned()
-            .map(build_witness)
-            && self.is_refuted_by_replicas(&witness).await?
+        let head = self.read_head().await?;
+        if let Some(witness) = head.last_certificate().cloned().map(build_witness)
+            && self.is_refuted_by_replicas(&witness, &head).await?
         {
             self.halt_epoch(&witness).await?;
         }
@@ -102,72 +96,44 @@ impl History {
             let Some(witness) = head.pending_witness.as_ref().map(|record| &record.value) else {
                 return Ok::<_, StateError>(None);
             };
-            if head.rollback.is_some() || self.is_refuted_by_replicas(witness).await? {
+            head.links.bind_quorum(&self.quorum)?;
+            if head.rollback.is_some() || self.is_refuted_by_replicas(witness, &head).await? {
                 self.halt_epoch(witness).await?;
             } else if let Some(certificate) = &witness.outcome {
                 self.archive_earlier_certificate(certificate, &head).await?;
             }
             Ok(Some(head.build_pending_witness_deletion()))
         };
-        (run_transaction(&*self.ledger, &self.task, plan_step).await).map(Arc::unwrap_or_clone)
+        (run_transaction(&*self.ledger, &self.trust, plan_step).await).map(Arc::unwrap_or_clone)
     }
 
-    /// Whether the chain of `witness` is neither this epoch's nor superseded by it.
-    pub fn has_unknown_epoch(&self, witness: &Witness) -> bool {
-        (witness.epochs.0.last()).is_some_and(|link| {
-            link.epoch.digest() != self.task.digest()
-                && link.epoch.recovery_count >= self.task.recovery_count()
-        })
-    }
-
-    /// Drops the certificates of rounds before this epoch, whose numbers it cannot use again.
-    pub fn select_statements<'a>(
-        &self,
-        witness: &'a Witness,
-    ) -> (Option<&'a Outcome>, Option<&'a Descriptor>) {
-        let first_round = self.task.parameters().first_round;
-        let outcome = witness.outcome.as_ref().map(|one| &one.statement);
-        let descriptor = witness.descriptor.as_ref().map(|one| &one.statement);
-        (
-            outcome.filter(|outcome| outcome.round() >= first_round),
-            descriptor.filter(|descriptor| descriptor.round >= first_round),
-        )
-    }
-
-    async fn is_refuted_by_replicas(&self, witness: &Witness) -> Result<bool> {
-        if !self.has_unknown_epoch(witness) && self.select_statements(witness) == (None, None) {
+    async fn is_refuted_by_replicas(&self, witness: &Witness, head: &Head) -> Result<bool> {
+        let task = &head.trust.task;
+        if !has_unknown_link(witness, task) && select_certificates(witness, task) == (None, None) {
             return Ok(false);
         }
-        let last_outcome = self.quorum.fetch_last_outcome().await?;
-        Ok(self.is_ahead_of(witness, last_outcome.as_ref())
-            || (self.contradicts_history(witness, last_outcome.as_ref())).await?)
+        head.links.bind_quorum(&self.quorum)?;
+        let state = self.quorum.fetch_state().await?;
+        let task = &task.with_chain(state.chain())?;
+        let last_outcome = state.certified().outcomes.get(&task.id());
+        Ok(is_ahead_of(witness, task, last_outcome)
+            || (self.contradicts_history(witness, task, last_outcome)).await?)
     }
 
-    /// Whether `witness` shows an epoch or a round that the history up to `last_outcome` lacks.
-    fn is_ahead_of(&self, witness: &Witness, last_outcome: Option<&Certificate<Outcome>>) -> bool {
-        let (outcome, descriptor) = self.select_statements(witness);
-        let next_round = self.compute_next_round(last_outcome);
-        let is_unknown = |descriptor: &Descriptor, end_round| {
-            descriptor.task_digest != self.task.digest() || descriptor.round >= end_round
-        };
-        // A replica describes a round only within the lookahead of an outcome that it holds.
-        let described_end = next_round.advance_by(DESCRIPTOR_LOOKAHEAD);
-        self.has_unknown_epoch(witness)
-            || outcome.is_some_and(|outcome| is_unknown(&outcome.descriptor, next_round))
-            || descriptor.is_some_and(|descriptor| is_unknown(descriptor, described_end))
-    }
-
-    /// Whether `witness`, which is not ahead of the history up to `last_outcome`, is from another.
+    /// Whether `witness`, which is not ahead of the history of `task` up to `last_outcome`, is from another.
     async fn contradicts_history(
         &self,
         witness: &Witness,
+        task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
     ) -> Result<bool> {
-        let (outcome, descriptor) = self.select_statements(witness);
+        let (outcome, descriptor) = select_certificates(witness, task);
+        let outcome = outcome.map(|certificate| &certificate.statement);
+        let descriptor = descriptor.map(|certificate| &certificate.statement);
         if let Some(outcome) = outcome {
             // The next outcome's link also reveals a fork if this round's own certificate is lost.
             for round in [outcome.round(), outcome.round().next()] {
-                let known = self.read_outcomes(round, last_outcome).await?;
+                let known = self.read_outcomes(round, task, last_outcome).await?;
                 if known.iter().any(|known| known.contradicts(outcome)) {
                     return Ok(true);
                 }
@@ -176,11 +142,21 @@ impl History {
         let Some(descriptor) = descriptor else {
             return Ok(false);
         };
-        if descriptor.round >= self.compute_next_round(last_outcome) {
-            let announcement = self.quorum.fetch_announcement(descriptor.round).await?;
-            return Ok(announcement.certificate.statement != *descriptor);
+        if descriptor.round >= compute_next_round(task, last_outcome) {
+            self.trust.bind_quorum(&self.quorum)?;
+            let state = self.quorum.fetch_state().await?;
+            if let Some(known) = state.state().find_descriptor(task.id(), descriptor.round) {
+                return Ok(known != descriptor);
+            }
+            // The round has ended since `last_outcome`, unless the replicas were reverted.
+            let Some(last) = state.certified().outcomes.get(&task.id()) else {
+                return Ok(true);
+            };
+            let known = self.read_outcomes(descriptor.round, task, Some(last)).await?;
+            return Ok(descriptor.round > last.statement.round()
+                || known.iter().any(|known| known.descriptor != *descriptor));
         }
-        let known = self.read_outcomes(descriptor.round, last_outcome).await?;
+        let known = self.read_outcomes(descriptor.round, task, last_outcome).await?;
         Ok(known.iter().any(|known| known.descriptor != *descriptor))
     }
 
@@ -188,12 +164,13 @@ impl History {
     async fn read_outcomes(
         &self,
         round: RoundNumber,
+        task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
     ) -> Result<Vec<Outcome>> {
         Ok(match last_outcome.map(|last| last.statement) {
             Some(last) if round == last.round() => vec![last],
             Some(last) if round < last.round() => {
-                let certificates = read_certificates(&self.blobs, &self.task, round).await?;
+                let certificates = read_certificates(&self.blobs, task, round).await?;
                 certificates.iter().map(|one| one.statement).collect()
             }
             _ => Vec::new(),
@@ -208,10 +185,10 @@ impl History {
     ) -> Result<()> {
         let round = certificate.statement.round();
         let last_round = head.last_certificate().map(|last| last.statement.round());
-        if round < self.task.parameters().first_round
+        if round < head.first_round()
             && Some(round) > last_round
-            && certificate.statement.belongs_to(&self.task)
-            && (read_certificates(&self.blobs, &self.task, round).await?).is_empty()
+            && certificate.verify(&head.trust.task).is_ok()
+            && (read_certificates(&self.blobs, &head.trust.task, round).await?).is_empty()
         {
             let content = certificate.to_bytes().into();
             (self.blobs.put(&build_outcome_directory(round), content)).await?;
@@ -232,18 +209,11 @@ impl History {
             );
             Ok(Some(build_halt(&head, witness)))
         };
-        (run_transaction(&*self.ledger, &self.task, plan_step).await).map(drop)
-    }
-
-    fn compute_next_round(&self, last_outcome: Option<&Certificate<Outcome>>) -> RoundNumber {
-        let first_round = self.task.parameters().first_round;
-        last_outcome.map_or(first_round, |last| {
-            last.statement.round().next().max(first_round)
-        })
+        (run_transaction(&*self.ledger, &self.trust, plan_step).await).map(drop)
     }
 
     async fn read_head(&self) -> Result<Head> {
-        Head::read_required(&*self.ledger, &self.task).await
+        Head::read_required(&*self.ledger, &self.trust).await
     }
 }
 
@@ -252,10 +222,60 @@ pub fn is_halted_by(witness: &Witness, head: &Head) -> bool {
     (head.rollback.iter()).any(|record| record.value.merge(witness) == record.value)
 }
 
-/// Returns a witness of only `certificate`.
-pub fn build_witness(certificate: Certificate<Outcome>) -> Witness {
-    Witness {
-        outcome: Some(certificate),
-        ..Witness::default()
-    }
+/// Whether the chain of `witness` has a link that the chain of `task` neither has nor supersedes.
+pub fn has_unknown_link(witness: &Witness, task: &Task) -> bool {
+    let (witnessed, own) = (&witness.epochs, task.to_chain());
+    witnessed.check_successor(&own).is_err() && witnessed.epoch_rank() >= own.epoch_rank()
+}
+
+/// Drops the certificates of rounds before the last epoch of `task`, whose numbers it cannot use again.
+/// It also drops a descriptor of an earlier release, since a genesis describes its round again.
+pub fn select_certificates<'a>(
+    witness: &'a Witness,
+    task: &Task,
+) -> (
+    Option<&'a Certificate<Outcome>>,
+    Option<&'a Certificate<Descriptor>>,
+) {
+    let first_round = task.parameters().first_round;
+    (
+        (witness.outcome.as_ref()).filter(|one| one.statement.round() >= first_round),
+        (witness.descriptor.as_ref())
+            .filter(|one| one.statement.round >= first_round && !one.statement.is_legacy()),
+    )
+}
+
+/// Whether `witness` shows a link or a round that the history of `task` up to `last_outcome` lacks.
+fn is_ahead_of(
+    witness: &Witness,
+    task: &Task,
+    last_outcome: Option<&Certificate<Outcome>>,
+) -> bool {
+    let (outcome, descriptor) = select_certificates(witness, task);
+    let next_round = compute_next_round(task, last_outcome);
+    // A certificate of an earlier release has no link, and is known only to a chain that has none.
+    let is_unknown = |link_digest: Digest| match task.links() {
+        [] => link_digest != Digest::default(),
+        links => (links.iter()).all(|signed| signed.link.digest() != link_digest),
+    };
+    // A replica describes a round only within the lookahead of an outcome that it holds.
+    let described_end = next_round.advance_by(DESCRIPTOR_LOOKAHEAD);
+    has_unknown_link(witness, task)
+        || outcome
+            .is_some_and(|one| is_unknown(one.link_digest) || one.statement.round() >= next_round)
+        || descriptor
+            .is_some_and(|one| is_unknown(one.link_digest) || one.statement.round >= described_end)
+}
+
+fn compute_next_round(task: &Task, last_outcome: Option<&Certificate<Outcome>>) -> RoundNumber {
+    let first_round = task.parameters().first_round;
+    last_outcome.map_or(first_round, |last| {
+        last.statement.round().next().max(first_round)
+    })
+}
+
+/// Returns the first round of the recovery that follows the epoch of `round`.
+fn compute_next_epoch_start(round: RoundNumber) -> RoundNumber {
+    let recovery_count = round.0.div_ceil(ROUNDS_PER_RECOVERY);
+    RoundNumber(recovery_count.saturating_mul(ROUNDS_PER_RECOVERY)).next()
 }

@@ -9,10 +9,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use onesum_protocol::{
-    Document, ModelDigest, PublicKey, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey,
-    Trust,
-};
+use onesum_protocol::{Digest, Document, ModelDigest, PublicKey, RoundNumber, Signed, SigningKey};
 use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
 use onesum_storage::{Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, StoreSet, Transaction};
 use tokio::sync::OnceCell;
@@ -22,7 +19,7 @@ use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
 use crate::access::Dependencies;
 use crate::error::{LedgerMismatch, Result, StateError, StepError};
-use crate::ledger::{Head, Lineage, build_halt, run_transaction};
+use crate::ledger::{Head, LedgerTrust, Lineage, build_halt, run_transaction};
 
 /// Swaps in a row that may lose to other writers before an attempt fails.
 const MAX_SWAP_COUNT: usize = 8;
@@ -35,8 +32,8 @@ pub type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
 
 /// Reads and replaces the replicas' marks of the ledger, and compares the ledger with them.
 pub struct LedgerMarks {
-    /// The trust file, in this process's epoch.
-    pub trust: Trust,
+    /// The trust file, and the ledger's links.
+    pub trust: LedgerTrust,
     receipt_key: SigningKey,
     /// The replicas that hold the marks.
     pub quorum: Quorum,
@@ -52,7 +49,7 @@ pub struct LedgerMarks {
 
 impl LedgerMarks {
     /// Returns a handle that signs marks with `receipt_key`. It makes no call.
-    pub fn new(trust: Trust, receipt_key: SigningKey, dependencies: &Dependencies) -> Self {
+    pub fn new(trust: LedgerTrust, receipt_key: SigningKey, dependencies: &Dependencies) -> Self {
         Self {
             trust,
             receipt_key,
@@ -73,7 +70,7 @@ impl LedgerMarks {
 
     /// Returns the difference from `marks` that only an operator can resolve. It writes nothing.
     pub async fn find_mismatch(&self, marks: &HeldMarks) -> Result<Option<LedgerMismatch>> {
-        let Some(head) = Head::read(&*self.ledger, &self.trust.task).await? else {
+        let Some(head) = Head::read(&*self.ledger, &self.trust).await? else {
             return Ok((marks.values().any(Option::is_some)).then_some(LedgerMismatch::Unformatted));
         };
         Ok((self.find_lost_records(&self.summarize(&head).await?, &head, marks)).err())
@@ -84,13 +81,14 @@ impl LedgerMarks {
     /// [`StateError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
         let plan_step = |head: Arc<Head>| async move { self.plan_repair(&head, marks).await };
-        let head = run_transaction(&*self.ledger, &self.trust.task, plan_step).await?;
+        let head = run_transaction(&*self.ledger, &self.trust, plan_step).await?;
         self.stores.apply_map(&head.map.value)?;
         Ok(Arc::unwrap_or_clone(head))
     }
 
     /// Builds the next write that gives `head` a record which `marks` show as lost.
     async fn plan_repair(&self, head: &Head, marks: &HeldMarks) -> Result<Option<Transaction>> {
+        head.links.bind_quorum(&self.quorum)?;
         let lost = self.find_lost_records(&self.summarize(head).await?, head, marks)?;
         // The map comes first, since it says whether this process may use the ledger.
         Ok(
@@ -127,10 +125,7 @@ impl LedgerMarks {
         )
     }
 
-    /// Returns once [`QUORUM_SIZE`] replicas hold a mark that includes `head`.
-    ///
-    /// A replica can lose its state after its reply, and before its peers have the mark. So a reply
-    /// counts only once the replica has repeated it after the replies of a quorum.
+    /// Returns once a quorum of replicas has held a mark that includes `head`, all in one log epoch.
     pub async fn persist_head(&self, head: &Head) -> Result<()> {
         let marks = self.fetch_marks().await?;
         // No replica is written for a ledger that another replica's mark excludes.
@@ -138,18 +133,16 @@ impl LedgerMarks {
             .summarize(&self.reconcile_ledger(&marks).await?)
             .await?;
         let (marks, current, target) = (&marks, &current, &self.summarize(head).await?);
-        let mut holders = BTreeSet::new();
         for _ in 0..MAX_SWAP_COUNT {
             let ensure_mark = |index| async move {
-                let held = self.fetch_mark(index).await?;
-                let update = self.update_replica(index, held, marks, current.clone(), target);
-                Ok((index, update.await?))
+                let state = self.quorum.fetch_replica_state(index).await;
+                let state = state.map_err(describe_replica_error(index))?;
+                let update =
+                    self.update_replica(index, state.ledger_mark, marks, current.clone(), target);
+                Ok(update.await?.unwrap_or(state.epoch))
             };
-            let mut is_confirmed = true;
-            for (index, was_held) in gather_quorum(ensure_mark).await? {
-                is_confirmed &= !holders.insert(index) && was_held;
-            }
-            if is_confirmed {
+            let log_epochs = gather_quorum(&self.quorum, ensure_mark).await?;
+            if BTreeSet::from_iter(log_epochs).len() == 1 {
                 return Ok(());
             }
         }
@@ -158,6 +151,7 @@ impl LedgerMarks {
 
     /// Writes a mark to each replica in `marks` whose own does not include `head`.
     pub async fn repair_marks(&self, marks: &HeldMarks, head: &Head) -> Result<()> {
+        head.links.bind_quorum(&self.quorum)?;
         let (mut target, mut result) = (self.summarize(head).await?, Ok(()));
         // The boundary moves with every round, and only the node that deletes results needs it marked.
         target.first_retained_round = head.get_recorded_retention().first_retained_round;
@@ -181,7 +175,8 @@ impl LedgerMarks {
 
     /// Returns the marks of a quorum of replicas.
     pub async fn fetch_marks(&self) -> Result<HeldMarks> {
-        let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        self.trust.bind_quorum(&self.quorum)?;
+        let states = (self.quorum.fetch_replica_states(self.quorum.quorum_size())).await?;
         Ok(self.collect_marks(states.iter().map(|(index, state)| (*index, state))))
     }
 
@@ -194,13 +189,8 @@ impl LedgerMarks {
         (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
     }
 
-    async fn fetch_mark(&self, replica_index: u8) -> Result<Option<Signed<LedgerMark>>> {
-        let state = self.quorum.fetch_replica_state(replica_index).await;
-        Ok((state.map_err(describe_replica_error(replica_index))?).ledger_mark)
-    }
-
-    /// Gives one replica, which last had `held`, a mark that includes `target`. Returns whether it had
-    /// one already. `current` is a ledger that includes `marks`.
+    /// Gives one replica, which last had `held`, a mark that includes `target`. Returns the log epoch
+    /// of the last swap, if it needed any. `current` is a ledger that includes `marks`.
     async fn update_replica(
         &self,
         replica_index: u8,
@@ -208,14 +198,14 @@ impl LedgerMarks {
         marks: &HeldMarks,
         mut current: LedgerSummary,
         target: &LedgerSummary,
-    ) -> Result<bool> {
-        let (mut marks, mut was_held) = (marks.clone(), true);
+    ) -> Result<Option<u64>> {
+        let (mut marks, mut log_epoch) = (marks.clone(), None);
         for _ in 0..MAX_SWAP_COUNT {
             let is_compared = marks.get(&replica_index) == Some(&held);
             let marked = self.open_mark(&held)?;
             // Only a quorum that is read after this mark can show that it is a forgery.
             let needs_quorum =
-                held.is_some() && marked.is_none() && !(is_compared && marks.len() >= QUORUM_SIZE);
+                held.is_some() && marked.is_none() && !(is_compared && marks.len() >= self.quorum.quorum_size());
             if needs_quorum {
                 marks.extend(self.fetch_marks().await?);
             }
@@ -228,9 +218,8 @@ impl LedgerMarks {
             // A mark of an earlier receipt key is replaced, since the trust file may drop that key.
             let is_own = (held.iter()).any(|held| held.signer == self.receipt_key.public_key());
             let is_included = marked.is_some_and(|marked| marked.includes(target));
-            was_held &= is_included;
             if is_own && is_included {
-                return Ok(was_held);
+                return Ok(log_epoch);
             }
             if !current.includes(target) {
                 return Err(StateError::LedgerRewound);
@@ -239,9 +228,10 @@ impl LedgerMarks {
             let new = self.sign_mark(current.clone(), used_keys, self.choose_sequence(&marks));
             let expected = held.map(|held| held.statement);
             let swap = (self.quorum).swap_ledger_mark(replica_index, expected, new.clone());
-            held = swap.await.map_err(describe_replica_error(replica_index))?;
+            let reply = swap.await.map_err(describe_replica_error(replica_index))?;
+            (held, log_epoch) = (reply.held, Some(reply.epoch));
             if held.as_ref() == Some(&new) {
-                return Ok(was_held);
+                return Ok(log_epoch);
             }
         }
         Err(StateError::MarkContended(replica_index))
@@ -252,7 +242,7 @@ impl LedgerMarks {
     fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
         let mut marks: Vec<_> = marks.values().flatten().collect();
         marks.sort_by_key(|held| held.statement.sequence);
-        marks.pop_if(|highest| highest.verify(&self.trust.receipt_keys).is_err());
+        marks.pop_if(|highest| highest.verify(&self.trust.file().receipt_keys).is_err());
         (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
     }
 
@@ -266,7 +256,7 @@ impl LedgerMarks {
             let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
                 continue;
             };
-            let is_authentic = held.verify(&self.trust.receipt_keys).is_ok();
+            let is_authentic = held.verify(&self.trust.file().receipt_keys).is_ok();
             let keys = [vec![held.signer], marked.earlier_keys].concat();
             for key in &keys {
                 if (is_authentic || named_keys.contains(key)) && !used_keys.contains(key) {
@@ -275,7 +265,7 @@ impl LedgerMarks {
             }
             named_keys.extend(keys);
         }
-        self.watermark_signers.complete_keys(used_keys)
+        self.watermark_signers.sort_keys(used_keys)
     }
 
     pub(crate) fn sign_mark(
@@ -289,7 +279,7 @@ impl LedgerMarks {
             .take(MAX_EARLIER_KEY_COUNT)
             .collect();
         let mark = LedgerMark {
-            task_digest: self.trust.task.digest(),
+            task_digest: self.get_epoch_digest(),
             sequence,
             content: summary.to_bytes(),
         };
@@ -302,8 +292,8 @@ impl LedgerMarks {
         held: &Option<Signed<LedgerMark>>,
     ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
         (held.as_ref())
-            .and_then(|held| held.verify(&self.trust.receipt_keys).ok())
-            .filter(|mark| mark.task_digest == self.trust.task.digest())
+            .and_then(|held| held.verify(&self.trust.file().receipt_keys).ok())
+            .filter(|mark| mark.task_digest == self.get_epoch_digest())
             .map(|mark| LedgerSummary::decode(&mark.content))
             .transpose()
     }
@@ -369,9 +359,9 @@ impl LedgerMarks {
 
     /// Returns the latest authentic summary, unless this epoch has one.
     pub fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
-        let is_current = |mark: &LedgerMark| mark.task_digest == self.trust.task.digest();
+        let is_current = |mark: &LedgerMark| mark.task_digest == self.get_epoch_digest();
         let latest = (marks.values().flatten())
-            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter_map(|held| held.verify(&self.trust.file().receipt_keys).ok())
             .max_by_key(|mark| (is_current(mark), mark.sequence))
             .filter(|mark| !is_current(mark))?;
         LedgerSummary::decode(&latest.content).ok()
@@ -380,8 +370,8 @@ impl LedgerMarks {
     /// Returns the lineage of each authentic mark of an earlier epoch.
     pub fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
-            .filter(|held| held.statement.task_digest != self.trust.task.digest())
-            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter(|held| held.statement.task_digest != self.get_epoch_digest())
+            .filter_map(|held| held.verify(&self.trust.file().receipt_keys).ok())
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
             .map(|marked| marked.lineage)
             .collect()
@@ -396,7 +386,7 @@ impl LedgerMarks {
         marks: &HeldMarks,
     ) -> Result<(), LedgerMismatch> {
         let is_missing = |held: &&Signed<LedgerMark>| {
-            let is_of_this_epoch = held.statement.task_digest == self.trust.task.digest();
+            let is_of_this_epoch = held.statement.task_digest == self.get_epoch_digest();
             let is_included = |marked: LedgerSummary| match is_of_this_epoch {
                 true => {
                     summary.has_records_of(&marked, head.open_round())
@@ -406,7 +396,7 @@ impl LedgerMarks {
                     (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
                 }
             };
-            !self.trust.receipt_keys.contains(&held.signer)
+            !self.trust.file().receipt_keys.contains(&held.signer)
                 && !LedgerSummary::decode(&held.statement.content).is_ok_and(is_included)
                 && held.verify(&[held.signer]).is_ok()
         };
@@ -417,6 +407,11 @@ impl LedgerMarks {
         (keys.get(1)).map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
     }
 
+    /// Returns what this epoch's marks name. Every comparison and write follows the read of a head.
+    fn get_epoch_digest(&self) -> Digest {
+        (self.trust.get_links()).map_or_else(Digest::default, |links| links.epoch_digest)
+    }
+
     pub(crate) async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
         let ledger_id = self.ledger_id.get_or_try_init(|| self.ledger.read_id());
         Ok(LedgerSummary::new(ledger_id.await?.clone(), head))
@@ -424,7 +419,7 @@ impl LedgerMarks {
 
     /// Reads the head from the ledger, and fails if there is none.
     pub async fn read_head(&self) -> Result<Head> {
-        Head::read_required(&*self.ledger, &self.trust.task).await
+        Head::read_required(&*self.ledger, &self.trust).await
     }
 }
 
@@ -434,11 +429,12 @@ pub fn build_first_models(head: &Head, models: &BTreeMap<RoundNumber, ModelDiges
     (models.iter().take(MAX_MODELS_PER_TRANSACTION)).fold(head.require_open_round(), put_model)
 }
 
-/// Runs `call_replica` for every replica, and returns the first [`QUORUM_SIZE`] results.
+/// Runs `call_replica` for every replica, and returns the first results of a quorum.
 async fn gather_quorum<T, F: Future<Output = Result<T>>>(
+    quorum: &Quorum,
     call_replica: impl Fn(u8) -> F,
 ) -> Result<Vec<T>> {
-    let mut calls: FuturesUnordered<_> = (0..REPLICA_COUNT as u8).map(call_replica).collect();
+    let mut calls: FuturesUnordered<_> = (0..quorum.replica_count() as u8).map(call_replica).collect();
     let (mut values, mut last_error) = (Vec::new(), None);
     while let Some(result) = calls.next().await {
         match result {
@@ -446,7 +442,7 @@ async fn gather_quorum<T, F: Future<Output = Result<T>>>(
             Err(error) if error.is_fatal() => return Err(error),
             Err(error) => last_error = Some(error),
         }
-        if values.len() == QUORUM_SIZE {
+        if values.len() >= quorum.quorum_size() {
             return Ok(values);
         }
     }

@@ -2,15 +2,15 @@
 
 mod contest;
 mod earlier_summaries;
-mod epoch;
 mod history;
+mod log_state;
 mod marked_map;
 mod marks;
 mod summary;
 mod watermark_signers;
 
-pub use epoch::{KnownState, plan_epoch};
-pub use history::{History, build_witness, is_halted_by};
+pub use history::{History, has_unknown_link, is_halted_by, select_certificates};
+pub use log_state::{complete_pending_link, read_log_state, record_log_state, store_log_state};
 pub use marked_map::MarkedMap;
 pub use marks::{HeldMarks, LedgerMarks, build_first_models};
 pub use summary::{LedgerSummary, MAX_LEAD_ROUND_COUNT};

@@ -43,7 +43,7 @@ pub struct LedgerSummary {
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// What a ledger lacks, and gets back from a mark without an operator.
@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn the_largest_summary_fits_in_a_mark() {
         let rounds = 0..=MAX_LEAD_ROUND_COUNT + onesum_protocol::DESCRIPTOR_LOOKAHEAD;
-        let fixture = Fixture::new(1);
+        let fixture = Fixture::with_replica_count(6, |_| {});
         let round = fixture.derive_round(RoundNumber::FIRST);
         let outcome =
             fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());

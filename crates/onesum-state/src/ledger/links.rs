@@ -1,0 +1,171 @@
+//! The ledger's chain of links and its pending link, and a process's verified copy of them.
+//!
+//! An *epoch* lasts from one recovery to the next. It begins when its request becomes the pending link.
+//! A process stays in the first epoch that it reads, and follows that epoch's genesis and roster changes.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Document, EpochChain, Hashable, LinkKind, LinkProposal, Task, Trust};
+use onesum_quorum::{LinkRequest, Quorum};
+use onesum_storage::{Record, Version};
+use parking_lot::Mutex;
+
+use super::versioned::Versioned;
+use crate::error::{Result, StateError};
+
+/// The value of `head/links`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkRecord {
+    pub chain: EpochChain,
+    pub pending: Option<LinkRequest>,
+}
+
+impl Document for LinkRecord {
+    const NAME: &'static str = "link record";
+    const MAGIC: [u8; 4] = *b"1SLL";
+}
+
+/// One verified version of the ledger's links.
+#[derive(Debug)]
+pub struct Links {
+    /// The trust file, with the ledger's chain.
+    pub trust: Arc<Trust>,
+    /// The owner-signed request that the chain lacks. Only the replicas verify it.
+    pub pending: Option<LinkRequest>,
+    /// Identifies the epoch. A pending request that begins one already counts.
+    pub epoch_digest: Digest,
+    pub(super) version: Version,
+}
+
+impl Links {
+    /// Whether the pending request begins an epoch, so that the replicas may still be in the previous one.
+    pub fn awaits_recovery(&self) -> bool {
+        (self.pending.iter()).any(|request| begins_epoch(&request.to_proposal()))
+    }
+
+    /// Whether the chain has the genesis or recovery of the ledger's epoch. Until then, nothing that a
+    /// replica holds is evidence about this ledger, and nothing may be written to one.
+    pub fn has_epoch_link(&self) -> bool {
+        self.trust.task.link_digest().is_some() && !self.awaits_recovery()
+    }
+
+    /// Makes `quorum` count only the replicas of this chain. Fails unless [`Self::has_epoch_link`].
+    pub fn bind_quorum(&self, quorum: &Quorum) -> Result<()> {
+        if !self.has_epoch_link() {
+            return Err(StateError::LinkPending);
+        }
+        quorum.bind_trust(&self.trust);
+        Ok(())
+    }
+}
+
+/// A trust file, and the latest links that this process has read from the ledger. Clones share them.
+#[derive(Clone)]
+pub struct LedgerTrust(Arc<Shared>);
+
+struct Shared {
+    file_trust: Arc<Trust>,
+    epoch_digest: OnceLock<Digest>,
+    /// The record is kept so that each head need not verify the chain again.
+    latest: Mutex<Option<(Record, Arc<Links>)>>,
+}
+
+impl LedgerTrust {
+    /// Returns a value that the first read of a head binds to that head's epoch.
+    pub fn new(file_trust: Trust) -> Self {
+        Self(Arc::new(Shared {
+            file_trust: Arc::new(file_trust),
+            epoch_digest: OnceLock::new(),
+            latest: Mutex::default(),
+        }))
+    }
+
+    /// Returns the trust with the latest chain, or the file's until a head has been read.
+    pub fn get(&self) -> Arc<Trust> {
+        Arc::clone(
+            (self.get_links().as_ref()).map_or(&self.0.file_trust, |links| &links.trust),
+        )
+    }
+
+    /// Returns the latest links, once a head has been read.
+    pub fn get_links(&self) -> Option<Arc<Links>> {
+        (self.0.latest.lock().as_ref()).map(|(_, links)| Arc::clone(links))
+    }
+
+    /// The trust file, for the keys that no link changes.
+    pub fn file(&self) -> &Trust {
+        &self.0.file_trust
+    }
+
+    /// The task without any link, for its id, its parameters and its layout.
+    pub fn root(&self) -> &Task {
+        self.0.file_trust.task.root()
+    }
+
+    /// Like [`Links::bind_quorum`], with the latest links. It also fails until a head has been read.
+    pub fn bind_quorum(&self, quorum: &Quorum) -> Result<Arc<Links>> {
+        let links = self.get_links().ok_or(StateError::LinkPending)?;
+        links.bind_quorum(quorum).map(|()| links)
+    }
+
+    /// Verifies a value of `head/links`. Fails with [`StateError::EpochChanged`] if it is of another epoch
+    /// than the first that this has decoded.
+    pub(super) fn decode_links(&self, record: &Record) -> Result<Arc<Links>> {
+        let mut latest = self.0.latest.lock();
+        if let Some((held, links)) = &*latest
+            && (held.version, &held.value) == (record.version, &record.value)
+        {
+            return Ok(Arc::clone(links));
+        }
+        let LinkRecord { chain, pending } = Versioned::decode(record)?.value;
+        let trust = self.0.file_trust.with_epochs(&chain)?;
+        let epoch_digest = compute_epoch_digest(&trust.task, pending.as_ref());
+        if *self.0.epoch_digest.get_or_init(|| epoch_digest) != epoch_digest {
+            return Err(StateError::EpochChanged);
+        }
+        let links = Arc::new(Links {
+            trust: Arc::new(trust),
+            pending,
+            epoch_digest,
+            version: record.version,
+        });
+        // Concurrent reads may finish in any order.
+        if (latest.as_ref()).is_none_or(|(held, _)| held.version <= record.version) {
+            *latest = Some((record.clone(), Arc::clone(&links)));
+        }
+        Ok(links)
+    }
+}
+
+/// Whether `proposal` is a recovery, or repeats a genesis that has failed.
+pub fn begins_epoch(proposal: &LinkProposal) -> bool {
+    proposal.recovery_count > 0 && proposal.kind != LinkKind::RosterChange
+}
+
+/// Identifies the epoch of `task`, or the one that `pending` begins.
+///
+/// It is the digest of a proposal, since the ledger enters an epoch before the replicas sign the link.
+/// A first genesis continues the epoch of an earlier release, so that its ledger marks still count.
+pub fn compute_epoch_digest(task: &Task, pending: Option<&LinkRequest>) -> Digest {
+    let pending = pending.map(LinkRequest::to_proposal);
+    let proposals = task.links().iter().map(|signed| &signed.link.proposal);
+    match proposals.chain(&pending).rfind(|one| begins_epoch(one)) {
+        Some(proposal) => proposal.digest(),
+        None if task.links().is_empty() => task.epoch_digest(),
+        None => find_last_legacy_epoch(task).map_or(task.id().0, Hashable::digest),
+    }
+}
+
+/// Returns a number that grows with each epoch. A genesis restarts the `recovery_count`, but not this.
+pub fn compute_epoch_ordinal(task: &Task) -> u64 {
+    let legacy_count = find_last_legacy_epoch(task).map_or(0, |epoch| epoch.recovery_count);
+    legacy_count.saturating_add(task.recovery_count().into())
+}
+
+fn find_last_legacy_epoch(task: &Task) -> Option<&onesum_protocol::legacy::Epoch> {
+    match &task.links().first()?.link.proposal.kind {
+        LinkKind::Genesis(genesis) => genesis.earlier_epochs.last().map(|signed| &signed.epoch),
+        _ => None,
+    }
+}

@@ -1,0 +1,105 @@
+//! Copies the replicas' log to the ledger: its chain, and its latest state as the base of a recovery.
+//!
+//! No state ever goes from the ledger to the replicas, since that would hide replicas that were reverted.
+
+use std::sync::Arc;
+
+use onesum_protocol::Document;
+use onesum_quorum::{CertifiedState, Quorum, VerifiedState};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
+
+use crate::error::{LedgerMismatch, Result, StateError};
+use crate::ledger::{
+    Head, LedgerTrust, Versioned, compute_epoch_digest, keys, require_unchanged, run_transaction,
+};
+
+/// Makes one attempt to have the replicas create the pending link of `head`, and then records the link.
+/// Any number of processes may do so at once, and may repeat it.
+pub async fn complete_pending_link(
+    ledger: &dyn Ledger,
+    trust: &LedgerTrust,
+    quorum: &Quorum,
+    head: &Head,
+) -> Result<()> {
+    if let Some(request) = &head.links.pending {
+        quorum.complete_link(request).await?;
+        record_log_state(ledger, trust, quorum).await?;
+    }
+    Ok(())
+}
+
+/// Records the latest state that `quorum` has seen, and its chain. Returns whether the chain that this
+/// process had read lacked a link.
+///
+/// It fails with [`LedgerMismatch::LostEpoch`] if that state is of a later epoch than the ledger.
+pub async fn record_log_state(
+    ledger: &dyn Ledger,
+    trust: &LedgerTrust,
+    quorum: &Quorum,
+) -> Result<bool> {
+    let Some(state) = quorum.get_state() else {
+        return Ok(false);
+    };
+    let is_known = (trust.get_links())
+        .is_some_and(|links| links.trust.task.link_digest() == Some(state.state().link_digest));
+    if is_known {
+        store_log_state(ledger, state.certified()).await?;
+    } else {
+        let plan_step = |head| plan_chain_change(ledger, quorum, head, &state);
+        run_transaction(ledger, trust, plan_step).await?;
+    }
+    Ok(!is_known)
+}
+
+async fn plan_chain_change(
+    ledger: &dyn Ledger,
+    quorum: &Quorum,
+    head: Arc<Head>,
+    state: &VerifiedState,
+) -> Result<Option<Transaction>> {
+    let task = head.trust.task.with_chain(state.chain())?;
+    let (held, offered) = (head.trust.task.to_chain(), task.to_chain());
+    if offered.rank() <= held.rank() {
+        return Ok(None);
+    }
+    if compute_epoch_digest(&task, None) != head.links.epoch_digest {
+        // The replicas are in an earlier epoch while a recovery is pending.
+        let pending_count = (head.links.pending.iter()).map(|one| one.to_proposal().recovery_count);
+        return match pending_count.max() > Some(task.recovery_count()) {
+            true => Ok(None),
+            false => Err(LedgerMismatch::LostEpoch.into()),
+        };
+    }
+    // A device may see the chain from now on, and then halts the task unless a quorum holds it.
+    quorum.relay_state(state).await?;
+    store_log_state(ledger, state.certified()).await?;
+    Ok(Some(match head.links.awaits_recovery() {
+        true => head.build_epoch_start(&task, state.certified().outcomes.get(&task.id())),
+        false => head.build_chain_extension(&task),
+    }))
+}
+
+/// Reads the latest state that the ledger knows of, without verifying it. After a restore, it may be of
+/// a later epoch than the ledger.
+pub async fn read_log_state(ledger: &dyn Ledger) -> Result<Option<Versioned<CertifiedState>>> {
+    let record = ledger.get(keys::LOG_STATE).await?;
+    record.as_ref().map(Versioned::decode).transpose()
+}
+
+/// Gives the ledger `certified`, which the caller has verified, unless it holds that or a later state.
+pub async fn store_log_state(ledger: &dyn Ledger, certified: &CertifiedState) -> Result<()> {
+    /// Each conflict is the write of another state.
+    const MAX_ATTEMPT_COUNT: usize = 16;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let held = read_log_state(ledger).await?;
+        if (held.as_ref()).is_some_and(|held| !certified.state.is_later_than(&held.value.state)) {
+            return Ok(());
+        }
+        let put = require_unchanged(Transaction::new(), keys::LOG_STATE, &held)
+            .put(keys::LOG_STATE, certified.to_bytes());
+        if ledger.commit(put).await? != CommitStatus::Conflict {
+            return Ok(());
+        }
+    }
+    Err(StateError::LedgerContended)
+}
