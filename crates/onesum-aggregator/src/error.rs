@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_crypto::{BatchError, SumError};
+use onesum_crypto::SumError;
 use onesum_protocol::{
     AnnouncementError, DecodeError, MigrationRequired, RoundNumber, VerificationError,
 };
@@ -60,7 +60,7 @@ pub enum AggregatorError {
         first_round: RoundNumber,
     },
     #[error(
-        "a checkpoint of round {round} is unreadable ({reason}); restore a store that holds it or, if it is lost for good, run `onesum abort {round}`"
+        "a checkpoint or certified batch of round {round} is unreadable ({reason}); restore a store that holds it or, if it is lost for good, run `onesum abort {round}`"
     )]
     CheckpointUnreadable { round: RoundNumber, reason: String },
     #[error("too many files of old rounds are being downloaded")]
@@ -73,8 +73,6 @@ pub enum AggregatorError {
     Announcement(#[from] AnnouncementError),
     #[error(transparent)]
     Sum(#[from] SumError),
-    #[error(transparent)]
-    Batch(#[from] BatchError),
     #[error(transparent)]
     MigrationRequired(#[from] MigrationRequired),
     /// One failure that several waiting requests received.

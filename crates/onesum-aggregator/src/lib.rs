@@ -28,6 +28,7 @@
 //! run an [`Aggregator`] deterministically. `docs/architecture.md` gives the argument for each promise.
 
 mod announcements;
+mod batches;
 mod check_in;
 mod commit;
 mod config;

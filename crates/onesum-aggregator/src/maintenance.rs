@@ -6,16 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use onesum_protocol::{RoundNumber, Task};
+use onesum_protocol::RoundNumber;
 use onesum_quorum::Quorum;
 use onesum_state::blobs::{
-    CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
-    build_round_directory, list_outcome_groups, locate_checkpoint, needs_repair, parse_round,
+    BATCHES, CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
+    build_round_directory, list_group_directories, list_outcome_groups, locate_checkpoint,
+    needs_repair, parse_round,
 };
 use onesum_state::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
 use onesum_state::recovery::LedgerMarks;
 use onesum_state::retry::FailureLog;
-use onesum_storage::{BlobError, BlobStore, CheckpointStore, CopyCheck, Ledger};
+use onesum_storage::{
+    BlobError, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, Ledger,
+};
 use prometheus::IntCounter;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -44,7 +47,6 @@ const MAX_INCOMPLETE_PASS_COUNT: u32 = 2;
 
 pub(crate) struct Maintenance {
     pub lease: Lease,
-    pub task: Task,
     pub marks: Arc<LedgerMarks>,
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
@@ -109,7 +111,8 @@ impl Maintenance {
             self.repeat_step(|head, _| async move {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
-            self.repeat_step(|head, _| self.delete_finished_checkpoints(head)),
+            self.repeat_step(|head, _| self.delete_finished_blobs(head, CHECKPOINTS)),
+            self.repeat_step(|head, _| self.delete_finished_blobs(head, BATCHES)),
             self.repeat_step(|head, _| self.delete_expired_results(head)),
             self.repeat_step(|head, pass_index| async move {
                 let result = self.maintain_blobs(head, pass_index).await;
@@ -121,6 +124,7 @@ impl Maintenance {
             }),
             self.repeat_step(|head, _| self.maintain_ledger(head)),
             self.run_checkpoint_repair(),
+            self.run_batch_repair(),
             self.run_scrubber(),
             self.run_map_repair(),
         )
@@ -159,23 +163,46 @@ impl Maintenance {
                 let checkpoints = log.list_checkpoints().into_iter();
                 current.extend(checkpoints.map(|one| locate_checkpoint(log.round(), one)));
             }
-            let repairs: Vec<_> = (current.iter())
-                .filter(|location| previous.contains(*location))
-                .map(|location| (self.checkpoints).restore_copies(location, CopyCheck::Presence))
-                .collect();
-            let mut repairs =
-                futures::stream::iter(repairs).buffer_unordered(CONCURRENT_CALL_COUNT);
-            while let Some(result) = repairs.next().await {
-                match result {
-                    Ok(copied_count) => self.repaired_blobs.inc_by(copied_count as u64),
-                    // It was superseded meanwhile. If it is lost, the finalizer reports that.
-                    Err(BlobError::NotFound(_)) => {}
-                    Err(error) => self.failures.report_failure("repair", &error),
-                }
-            }
-            drop(repairs);
+            self.restore_copies(current.iter().filter(|one| previous.contains(*one)))
+                .await;
             previous = current;
             sleep(CHECKPOINT_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Restores the lost copies of certified batches and forwarded envelopes. A round has hundreds, so this
+    /// compares listings. A blob that is being written or deleted lacks a copy in only one of them.
+    async fn run_batch_repair(&self) -> Result<()> {
+        let mut previous = BTreeSet::new();
+        loop {
+            let pending_round = self.view.wait_for(|_| true).await.pending_round();
+            match self.checkpoints.list_underreplicated(BATCHES).await {
+                Ok(mut current) => {
+                    current.retain(|name| parse_round(name) >= Some(pending_round));
+                    let names = current.intersection(&previous).cloned();
+                    self.restore_copies(&Vec::from_iter(names.map(Into::into)))
+                        .await;
+                    previous = current;
+                }
+                Err(error) => self.failures.report_failure("repair", &error),
+            }
+            sleep(CHECKPOINT_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn restore_copies(&self, locations: impl IntoIterator<Item = &CheckpointLocation>) {
+        let repairs = Vec::from_iter(
+            (locations.into_iter())
+                .map(|location| (self.checkpoints).restore_copies(location, CopyCheck::Presence)),
+        );
+        let mut repairs = futures::stream::iter(repairs).buffer_unordered(CONCURRENT_CALL_COUNT);
+        while let Some(result) = repairs.next().await {
+            match result {
+                Ok(copied_count) => self.repaired_blobs.inc_by(copied_count as u64),
+                // It was deleted meanwhile. If it is lost, the finalizer reports that.
+                Err(BlobError::NotFound(_)) => {}
+                Err(error) => self.failures.report_failure("repair", &error),
+            }
         }
     }
 
@@ -193,9 +220,9 @@ impl Maintenance {
 
     /// Draws one of the latest `max_age` finished rounds, if there is any.
     fn draw_finished_round(&self, head: &Head, max_age: u64) -> Option<RoundNumber> {
-        let finished_count = self.task.count_rounds_before(head.pending_round());
+        let finished_count = head.trust.task.count_rounds_before(head.pending_round());
         let age = (self.jitter).draw_value(1..=max_age.min(finished_count).max(1));
-        self.task.count_back(head.pending_round(), age)
+        head.trust.task.count_back(head.pending_round(), age)
     }
 
     async fn scrub_random_rounds(&self, head: &Head) -> Result<()> {
@@ -222,13 +249,13 @@ impl Maintenance {
         Ok(deletion?)
     }
 
-    async fn delete_finished_checkpoints(&self, head: Arc<Head>) -> Result<()> {
+    async fn delete_finished_blobs(&self, head: Arc<Head>, directory: &str) -> Result<()> {
         // Listing finds what a crash, a paused writer or an absent store left behind.
         let is_finished =
             |name: &_| parse_round(name).is_some_and(|round| round < head.pending_round());
         Ok(self
             .checkpoints
-            .delete_where(CHECKPOINTS, is_finished)
+            .delete_where(directory, is_finished)
             .await?)
     }
 
@@ -236,18 +263,13 @@ impl Maintenance {
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<bool> {
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         let is_complete = self.repair_directory(RESULTS).await?;
-        let groups = list_outcome_groups(&self.task, head.pending_round());
+        let groups = list_outcome_groups(&head.trust.task, head.pending_round());
         let older_count = groups.len() - 1;
         (self.repair_directory(&build_outcome_group_directory(groups[older_count]))).await?;
         let Some(index) = (pass_index as usize).checked_rem(older_count) else {
             return Ok(is_complete);
         };
-        // An epoch's rounds are consecutive, so its certificates inside a gap end at an empty group.
-        for group in groups[index]..groups[index + 1] {
-            let directory = build_outcome_group_directory(group);
-            if group > groups[index] && self.blobs.list(&directory).await?.is_empty() {
-                break;
-            }
+        for directory in list_group_directories(&self.blobs, &groups[index..]).await? {
             self.repair_directory(&directory).await?;
         }
         Ok(is_complete)

@@ -3,18 +3,20 @@
 //! The shares are fixed at start-up, so no kind of traffic can take another's memory. The reserved share
 //! holds the task's greatest [`Load`] if the budget allows. Otherwise the node refuses what exceeds it.
 
-use onesum_crypto::RunningSum;
+use onesum_crypto::MaskedSum;
 use onesum_protocol::api::compute_max_model_size;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
-use crate::commit::{BATCH_SUM_COUNT, SPARE_SUM_COUNT};
+use crate::commit::SPARE_SUM_COUNT;
 use crate::config::{MemoryLimit, Settings};
 use crate::error::AggregatorError;
 use crate::finalize::CONCURRENT_READ_COUNT;
-use crate::ingest::compute_slot_size;
+use crate::ingest::{compute_max_upload_size, compute_slot_size};
 use crate::model_files::MAX_LOADED_MODEL_COUNT;
-use crate::results::{MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_PINNED_ROUND_COUNT};
+use crate::results::{
+    MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_LOADED_ROW_BYTES, MAX_PINNED_ROUND_COUNT,
+};
 
 const MIB: u64 = 1 << 20;
 
@@ -26,6 +28,9 @@ const MAX_REVOKED_COUNT: u64 = 4 << 20;
 const MIN_LOADED_OLD_FILES: u64 = 2;
 /// What the blob store lets unfinished writes to one slow store hold.
 const BACKGROUND_WRITE_BYTES: u64 = 64 * MIB;
+/// The requests of the batches that are with the replicas, one commit's batch file, the batches that
+/// the feeder caches, and the sums that the replicas release.
+const BATCH_BYTES: u64 = 64 * MIB;
 /// A member's Merkle nodes and index entry in a decoded list.
 const MEMBER_INDEX_BYTES: u64 = 112;
 
@@ -79,7 +84,7 @@ impl MemoryBudget {
     ) -> Result<Self, AggregatorError> {
         let sizes = TaskSizes {
             max_clients: task.parameters().max_clients.into(),
-            masked_sum: RunningSum::get_checkpoint_size(task.layout()) as u64,
+            masked_sum: MaskedSum::get_checkpoint_size(task.layout()) as u64,
             plain_sum: compute_max_result_size(task) as u64,
             models: u64::from(has_models)
                 * MAX_LOADED_MODEL_COUNT
@@ -95,7 +100,7 @@ impl MemoryBudget {
             revoked_count: MAX_REVOKED_COUNT,
             old_file_count: MAX_LOADED_OLD_FILES,
         });
-        let min_traffic_bytes = MIN_TRAFFIC_BYTES + 2 * task.layout().upload_size() as u64;
+        let min_traffic_bytes = MIN_TRAFFIC_BYTES + 2 * compute_max_upload_size(task) as u64;
         let (MemoryLimit::Budget(limit_bytes) | MemoryLimit::HostShare(limit_bytes)) = limit;
         let min_bytes =
             (min_reserved_bytes + add_overhead(min_traffic_bytes)).next_multiple_of(MIB);
@@ -198,9 +203,8 @@ impl TaskSizes {
         let encoded_list = member_count * Entry::SIZE as u64;
         let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
-        // Beside the spares: two checkpoints, the working sum, and the sums of batches.
-        let running_sums =
-            (3 + (BATCH_SUM_COUNT + SPARE_SUM_COUNT) as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+        // Beside the spares: two checkpoints, the working sum, and the adder's buffer.
+        let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
         let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
         // The checkpoints are freed before the sum is unmasked and encoded.
         let finalization = masked_sum
@@ -208,11 +212,13 @@ impl TaskSizes {
             + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
         let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
             + load.old_file_count * plain_sum.max(encoded_list)
-            + MAX_DECODED_LIST_COUNT * decoded_list;
+            + MAX_DECODED_LIST_COUNT * decoded_list
+            + MAX_LOADED_ROW_BYTES;
         let revocations = load.revoked_count * size_of::<DeviceId>() as u64;
         PROCESS_BYTES
             + revocations
             + running_sums
+            + BATCH_BYTES
             + round_logs
             + finalization
             + results
@@ -221,7 +227,7 @@ impl TaskSizes {
 }
 
 fn check_staging_bytes(task: &Task, staging_bytes: Option<u64>) -> Result<(), AggregatorError> {
-    let slot_bytes = compute_slot_size(task.layout());
+    let slot_bytes = compute_slot_size(task);
     match staging_bytes {
         Some(bytes) if bytes < slot_bytes => Err(AggregatorError::Config(format!(
             "staging.memory_bytes is {bytes}, but an upload needs {slot_bytes} of memory beside any spill space"

@@ -1,8 +1,10 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 
-use onesum_protocol::REPLICA_COUNT;
 use onesum_protocol::api::{ErrorCode, RefusalReason};
+use onesum_quorum::Quorum;
 pub(crate) use onesum_state::metered::register;
+use prometheus::core::{Collector, Desc};
+use prometheus::proto::MetricFamily;
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
 };
@@ -38,11 +40,30 @@ pub(crate) struct Metrics {
     pub repaired_blobs: IntCounter,
     pub error_replies: IntCounterVec,
     pub refused_uploads: IntCounterVec,
-    pub faulty_validation_replies: IntCounterVec,
     pub step_failures: IntCounterVec,
     pub commit_seconds: Histogram,
     pub receipt_seconds: Histogram,
     pub finalization_seconds: Histogram,
+}
+
+#[derive(Clone)]
+struct FalseReplies {
+    quorum: Quorum,
+    counts: IntCounterVec,
+}
+
+impl Collector for FalseReplies {
+    fn desc(&self) -> Vec<&Desc> {
+        self.counts.desc()
+    }
+
+    fn collect(&self) -> Vec<MetricFamily> {
+        for index in 0..self.quorum.replica_count() as u8 {
+            let counter = self.counts.with_label_values(&[index.to_string()]);
+            counter.inc_by((self.quorum.count_false_replies(index)).saturating_sub(counter.get()));
+        }
+        self.counts.collect()
+    }
 }
 
 impl Metrics {
@@ -76,7 +97,6 @@ impl Metrics {
         };
         let error_codes: Vec<&str> = ErrorCode::VARIANTS.iter().map(Into::into).collect();
         let refusal_reasons: Vec<&str> = RefusalReason::VARIANTS.iter().map(Into::into).collect();
-        let replica_indexes: [&str; REPLICA_COUNT] = ["0", "1", "2", "3"];
         Self {
             committed_updates: add_counter(
                 "onesum_committed_updates_total",
@@ -102,12 +122,6 @@ impl Metrics {
                 "reason",
                 &refusal_reasons,
             ),
-            faulty_validation_replies: add_counters(
-                "onesum_faulty_validation_replies_total",
-                "Validation replies that another replica's showed to be wrong.",
-                "replica",
-                &replica_indexes,
-            ),
             step_failures: add_counters(
                 "onesum_step_failures_total",
                 "Failed steps that are retried.",
@@ -128,6 +142,19 @@ impl Metrics {
             ),
             registry,
         }
+    }
+
+    /// Adds a metric that shows the false replies which `quorum` has counted.
+    pub fn register_false_replies(&self, quorum: Quorum) {
+        let options = Opts::new(
+            "onesum_faulty_validation_replies_total",
+            "Replies of a replica that this node or other replicas showed to be wrong.",
+        );
+        let counts = IntCounterVec::new(options, &["replica"]);
+        register(
+            &self.registry,
+            counts.map(|counts| FalseReplies { quorum, counts }),
+        );
     }
 
     /// Formats these metrics and `gauges` in the Prometheus text format.

@@ -1,7 +1,11 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
-use onesum_protocol::{Digest, ModelDigest, Outcome, RoundNumber, Task, Verdict};
-use onesum_storage::{BlobError, BlobName, CheckpointLocation, CheckpointStore, Holders};
+use std::collections::BTreeSet;
+
+use onesum_protocol::{Digest, ModelDigest, Outcome, ROUNDS_PER_RECOVERY, RoundNumber, Task};
+use onesum_storage::{
+    BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, Holders,
+};
 
 use crate::ledger::{AcceptedCommit, Checkpoint, Head, ProcessId, RangeRecord, RoundLog};
 
@@ -71,6 +75,11 @@ pub fn build_envelope_directory(round: RoundNumber) -> String {
     build_round_directory(BATCHES, round) + "/envelopes"
 }
 
+/// Names the directory, under [`build_envelope_directory`], of the forwarded envelopes with `id`.
+pub fn build_repair_directory(round: RoundNumber, id: Digest) -> String {
+    format!("{}/{:.56}", build_envelope_directory(round), id.to_string())
+}
+
 /// Locates every blob that the round of `log` needs until its outcome: the latest checkpoints, the
 /// certified batches and the forwarded envelopes.
 pub async fn list_round_blobs(
@@ -117,12 +126,10 @@ pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
 
 /// Names the member list of `outcome`, and its sum if it is published.
 pub fn list_result_names(outcome: &Outcome) -> impl Iterator<Item = BlobName> {
-    let sum_digest = match outcome.verdict {
-        Verdict::Published { sum_digest, .. } => Some(sum_digest),
-        Verdict::Aborted { .. } => None,
-    };
-    ([outcome.list_digest].into_iter().chain(sum_digest))
-        .map(|digest| build_result_name(outcome.round(), digest))
+    ([outcome.list_digest]
+        .into_iter()
+        .chain(outcome.verdict.sum_digest()))
+    .map(|digest| build_result_name(outcome.round(), digest))
 }
 
 /// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.
@@ -147,24 +154,54 @@ pub fn build_outcome_directory(round: RoundNumber) -> String {
 /// Lists the groups of certificates up to that of `pending_round`, except those inside a gap in
 /// which no epoch begins.
 pub fn list_outcome_groups(task: &Task, pending_round: RoundNumber) -> Vec<u64> {
-    let epoch_groups: Vec<_> = (task.to_chain().0.iter())
-        .map(|link| link.epoch.parameters.first_round.0 / OUTCOME_GROUP_SIZE)
-        .collect();
-    let is_skipped = |group: &u64| {
-        let first_round = RoundNumber(group * OUTCOME_GROUP_SIZE);
-        (task.find_gap(first_round))
-            .is_some_and(|epoch| first_round.advance_by(OUTCOME_GROUP_SIZE) <= epoch.gap().end)
-    };
-    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
-    groups
-        .filter(|group| !is_skipped(group) || epoch_groups.contains(group))
-        .collect()
+    let get_group = |round: RoundNumber| round.0 / OUTCOME_GROUP_SIZE;
+    let (mut groups, mut first_round) = (BTreeSet::new(), RoundNumber::FIRST);
+    while let Some(epoch) =
+        (task.find_next_epoch(first_round)).filter(|epoch| epoch.first_round <= pending_round)
+    {
+        groups.extend(get_group(first_round)..=get_group(epoch.gap_start.max(first_round)));
+        first_round = epoch.first_round;
+    }
+    // The stores can be ahead of `task` by recoveries that its chain lacks.
+    let recovery_start = RoundNumber(pending_round.0 / ROUNDS_PER_RECOVERY * ROUNDS_PER_RECOVERY);
+    groups.insert(get_group(first_round));
+    groups.extend(get_group(first_round.max(recovery_start))..=get_group(pending_round));
+    Vec::from_iter(groups)
 }
 
-/// Lists the directories of finished rounds' blobs. Each has a short listing.
-pub fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Item = String> {
-    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
-    std::iter::once(RESULTS.to_owned()).chain(groups.map(build_outcome_group_directory))
+/// Lists the directories of the blobs of rounds up to `pending_round`. Each has a short listing.
+pub async fn list_archive_directories(
+    blobs: &BlobStore,
+    task: &Task,
+    pending_round: RoundNumber,
+) -> Result<Vec<String>, BlobError> {
+    let (groups, mut directories) = (
+        list_outcome_groups(task, pending_round),
+        vec![RESULTS.into()],
+    );
+    for index in 0..groups.len() {
+        directories.extend(list_group_directories(blobs, &groups[index..]).await?);
+    }
+    Ok(directories)
+}
+
+/// Lists the directory of the first of `groups`, and those before the second that hold certificates.
+///
+/// A gap can begin too early, since a recovery does not read the stores. An epoch's rounds are
+/// consecutive, so its certificates inside a gap end at an empty group.
+pub async fn list_group_directories(
+    blobs: &BlobStore,
+    groups: &[u64],
+) -> Result<Vec<String>, BlobError> {
+    let mut directories = vec![build_outcome_group_directory(groups[0])];
+    for group in groups[0] + 1..groups.get(1).copied().unwrap_or_default() {
+        let directory = build_outcome_group_directory(group);
+        if blobs.list(&directory).await?.is_empty() {
+            break;
+        }
+        directories.push(directory);
+    }
+    Ok(directories)
 }
 
 /// A store that cannot delete still lists the results that the others have deleted.

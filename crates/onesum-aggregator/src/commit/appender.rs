@@ -20,7 +20,7 @@ pub(super) enum AppendResult {
     Void,
     /// These devices are revoked, so nothing was appended.
     Revoked(BTreeSet<DeviceId>),
-    /// The round closed. The batch may have been appended first, so its checkpoint must stay.
+    /// The round closed. The batch may have been appended first, so its blobs must stay.
     Closed,
 }
 
@@ -35,19 +35,19 @@ pub(super) struct Appender<'a> {
 
 impl Appender<'_> {
     /// Appends `batch` to `log`, and reads the log up to it. Each attempt is made only after
-    /// `repair_checkpoint` has succeeded.
+    /// `repair_blobs` has succeeded.
     ///
     /// A failed transaction may still apply, but only at the key that it named. So the same
     /// transaction is repeated until the log holds the batch, the round has closed, or the
     /// fence of revocations or the cluster map has changed. After that, the entries are checked again.
     ///
-    /// The condition on the map orders the append with each change of the stores: either `repair_checkpoint`
-    /// has seen the change, or the command that made it finds the checkpoint in the log.
+    /// The condition on the map orders the append with each change of the stores: either `repair_blobs`
+    /// has seen the change, or the command that made it finds the blobs in the log.
     pub async fn append_batch<F: Future<Output = Result<()>>>(
         &self,
         log: &RoundLog,
         batch: &Batch,
-        repair_checkpoint: impl Fn() -> F,
+        repair_blobs: impl Fn() -> F,
     ) -> Result<AppendResult> {
         let Some(head) = (self.view.head()).filter(|head| head.open_round() == log.round()) else {
             return Ok(AppendResult::Closed);
@@ -71,7 +71,7 @@ impl Appender<'_> {
             }
             for attempt_index in 0_u64.. {
                 let attempt = async {
-                    repair_checkpoint().await?;
+                    repair_blobs().await?;
                     // An attempt that applied must not be sent again, on a link that is probably slow.
                     if attempt_index > 0 {
                         self.view.refresh().await?;

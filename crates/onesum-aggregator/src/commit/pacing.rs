@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// Keeps a batch record near 560 KB, well under etcd's request limit.
-const MAX_BATCH_SIZE: usize = 2_048;
+const MAX_COMMIT_SIZE: usize = 2_048;
 const MIN_BATCH_LIMIT: usize = 16;
 
 /// The time for which one batch may delay the reads. Readiness tolerates over twice as much.
@@ -23,7 +23,12 @@ const FULL_INTERVAL_SUM_SIZE: usize = 8 << 20;
 /// However small the sum is, the whole cluster commits once in this time, on average.
 const MIN_CLUSTER_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A batch costs each verifier as much as one more upload, so a longer wait would save little.
+const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(100);
+
 pub(crate) struct Pacing {
+    /// The shortest time from the start of one batch's certification to that of a partial batch.
+    pub batching_interval: Duration,
     max_interval: Duration,
     /// The mean time between two commits of the cluster, unless `max_interval` requires a shorter one.
     cluster_interval: Duration,
@@ -35,11 +40,14 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub fn new(max_interval: Duration, sum_size: usize, staging_slot_count: usize) -> Self {
         let size_ratio = sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64;
+        let cluster_interval = max_interval.mul_f64(size_ratio).max(MIN_CLUSTER_INTERVAL);
         Self {
+            batching_interval: (cluster_interval.min(max_interval) / 4)
+                .clamp(Duration::from_millis(1), MAX_BATCHING_INTERVAL),
             max_interval,
-            cluster_interval: max_interval.mul_f64(size_ratio).max(MIN_CLUSTER_INTERVAL),
-            urgent_length: (staging_slot_count / 4).clamp(1, MAX_BATCH_SIZE),
-            batch_limit: MAX_BATCH_SIZE.into(),
+            cluster_interval,
+            urgent_length: (staging_slot_count / 4).clamp(1, MAX_COMMIT_SIZE),
+            batch_limit: MAX_COMMIT_SIZE.into(),
         }
     }
 
@@ -52,7 +60,7 @@ impl Pacing {
     pub fn record_append(&self, entry_count: usize, read_delay: Duration) {
         let factor = MAX_READ_DELAY.div_duration_f64(read_delay);
         let limit = (entry_count.max(MIN_BATCH_LIMIT) as f64 * factor) as usize;
-        (self.batch_limit).store(limit.clamp(MIN_BATCH_LIMIT, MAX_BATCH_SIZE), Relaxed);
+        (self.batch_limit).store(limit.clamp(MIN_BATCH_LIMIT, MAX_COMMIT_SIZE), Relaxed);
     }
 
     /// Returns the time from the start of one of a node's commits to the start of the next.
@@ -86,7 +94,7 @@ mod tests {
             (300, 9_000, 50),
             (50, 30_000, MIN_BATCH_LIMIT),
             (1, 100, 240),
-            (1, 0, MAX_BATCH_SIZE),
+            (1, 0, MAX_COMMIT_SIZE),
         ] {
             pacing.record_append(entry_count, Duration::from_millis(delay_ms));
             assert_eq!(pacing.get_batch_limit(), expected_limit);

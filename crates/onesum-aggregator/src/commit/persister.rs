@@ -1,10 +1,14 @@
-//! The second stage of a commit: stores a checkpoint, and appends the batch's record to the log.
+//! The second stage of a commit: stores a checkpoint and the certified batches, and appends a record
+//! that names both to the log.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use onesum_crypto::SumError;
 use onesum_protocol::Entry;
+use onesum_protocol::api::RefusedUpload;
 use onesum_quorum::Exclusion;
 use onesum_state::ledger::{Batch, Extent, NewMembers, RoundLog};
 use onesum_storage::BlobBuffer;
@@ -12,12 +16,13 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::appender::{AppendResult, Appender};
-use super::checker::{AdderPool, CheckedBatch};
 use super::pacing::Pacing;
 use super::progress::Stage;
-use super::queue::{CommitQueue, QueuedUpload, Reply};
+use super::queue::{CommitQueue, Decision, QueuedUpload, Reply};
 use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
-use crate::error::Result;
+use super::selector::{Commit, Selector};
+use crate::batches::encode_batch_file;
+use crate::error::{AggregatorError, Result};
 use crate::metrics::Metrics;
 
 /// How often the view's age is sampled during an append.
@@ -37,83 +42,97 @@ pub(super) struct Persister<'a> {
     pub appender: Appender<'a>,
     pub pacing: &'a Pacing,
     pub queue: &'a CommitQueue,
-    pub adders: &'a AdderPool,
     pub metrics: &'a Metrics,
 }
 
 impl Persister<'_> {
-    /// Runs until a fatal error, or until either channel is closed. Storage failures are retried.
+    /// Runs until a fatal error, or until the channel is closed. Storage failures are retried.
     pub async fn run(
         mut self,
-        mut checked_batches: mpsc::Receiver<CheckedBatch>,
+        selector: Selector<'_>,
         appended_batches: mpsc::Sender<AppendedBatch>,
     ) -> Result<()> {
-        while let Some(mut batch) = checked_batches.recv().await {
-            if let Some(appended) = self.persist_batch(&mut batch).await?
+        let mut started_at = Instant::now();
+        loop {
+            let mut commit = selector.wait_for_commit(started_at).await;
+            started_at = commit.started_at;
+            if let Some(appended) = self.persist_commit(&mut commit).await?
                 && appended_batches.send(appended).await.is_err()
             {
-                break;
+                return Ok(());
             }
-            // The uploads of a void batch are checked again, without those that made it void.
-            let retried = (batch.accepted.into_iter()).map(|upload| upload.map_content(Ok));
-            self.queue.requeue(retried.collect());
-            self.adders.return_adder(batch.adder);
+            // Of a void record, only the batches with a device that made it void are certified again.
+            let certified = commit.certified.into_iter().map(Decision::Certified);
+            let refused = commit.refused.into_iter().map(Decision::Refused);
+            (self.queue).requeue_decisions(certified.chain(refused).collect());
         }
-        Ok(())
     }
 
-    /// Takes the refusals out of `batch`, and also its accepted uploads if they became members.
-    async fn persist_batch(&mut self, batch: &mut CheckedBatch) -> Result<Option<AppendedBatch>> {
+    /// Takes those uploads out of `commit` that need no further one.
+    async fn persist_commit(&mut self, commit: &mut Commit) -> Result<Option<AppendedBatch>> {
         let _timer = self.appender.progress.start_timer(Stage::Persist);
-        let entries: Vec<_> = (batch.accepted.iter().map(|upload| upload.pending.entry)).collect();
-        let sum = self.store_sum(batch, &entries).await?;
+        let entries = Vec::from_iter(commit.list_uploads().map(|upload| upload.pending.entry));
+        let (entry_count, sum) = (entries.len(), self.store_sum(commit, &entries).await?);
+        let to_refusal = |upload: &QueuedUpload<_>| RefusedUpload {
+            device_id: upload.device_id(),
+            reason: upload.content,
+            is_confirmed: true,
+        };
         let record = Batch {
             process: self.appender.process,
             members: sum.as_ref().map(|sum| NewMembers {
                 checkpoint: sum.checkpoint,
+                batch_file: sum.batch_file,
                 entries,
             }),
-            refusals: batch.refused.iter().map(|upload| upload.content).collect(),
+            refusals: commit.refused.iter().map(to_refusal).collect(),
         };
         if record.members.is_none() && record.refusals.is_empty() {
             return Ok(None);
         }
-        let repair_checkpoint = || async {
+        let repair_blobs = || async {
             match &sum {
                 Some(sum) => self.running_sum.prepare_append(sum).await,
                 None => Ok(()),
             }
         };
-        let append = (self.appender).append_batch(&batch.log, &record, repair_checkpoint);
+        let append = (self.appender).append_batch(&commit.log, &record, repair_blobs);
         let (result, read_delay) = self.measure_read_delay(append).await;
-        self.pacing.record_append(batch.accepted.len(), read_delay);
+        self.pacing.record_append(entry_count, read_delay);
         let result = result?;
         if let AppendResult::Revoked(device_ids) = &result {
-            (batch.accepted)
-                .extract_if(.., |upload| device_ids.contains(&upload.device_id()))
-                .for_each(QueuedUpload::settle);
-            let retried = batch
-                .refused
-                .drain(..)
-                .map(|upload| upload.map_content(Err));
-            self.queue.requeue(retried.collect());
-        }
-        for upload in batch.refused.drain(..) {
-            let reason = <&str>::from(upload.content.reason);
-            (self.metrics.refused_uploads.with_label_values(&[reason])).inc();
-            upload.settle();
+            let is_revoked = |upload: &QueuedUpload| device_ids.contains(&upload.device_id());
+            self.remove_uploads(commit, is_revoked, QueuedUpload::settle);
+        } else {
+            for upload in commit.refused.drain(..) {
+                let reason = <&str>::from(upload.content);
+                (self.metrics.refused_uploads.with_label_values(&[reason])).inc();
+                upload.settle();
+            }
         }
         match (result, sum) {
             (AppendResult::Accepted, Some(sum)) => {
-                return self.commit_sum(batch, sum).await.map(Some);
+                return self.commit_sum(commit, sum).await.map(Some);
             }
             (AppendResult::Void | AppendResult::Revoked(_), Some(sum)) => {
-                self.record_conflict(batch);
+                self.record_conflict(entry_count);
                 self.running_sum.discard_checkpoint(sum);
             }
             (AppendResult::Closed, _) | (_, None) => {}
         }
         Ok(None)
+    }
+
+    /// Applies [`CommitQueue::remove_uploads`] to each certified batch of `commit`.
+    fn remove_uploads(
+        &self,
+        commit: &mut Commit,
+        is_removed: impl Fn(&QueuedUpload) -> bool,
+        finish_upload: fn(QueuedUpload),
+    ) {
+        commit.certified = (std::mem::take(&mut commit.certified).into_iter())
+            .filter_map(|batch| self.queue.remove_uploads(batch, &is_removed, finish_upload))
+            .collect();
     }
 
     /// Runs `append`, and returns for how long it may have delayed the reads of the ledger. A slow disk
@@ -144,36 +163,47 @@ impl Persister<'_> {
     /// Stores the running sum plus the uploads of `entries`, unless they cannot become members.
     async fn store_sum(
         &mut self,
-        batch: &mut CheckedBatch,
+        commit: &mut Commit,
         entries: &[Entry],
     ) -> Result<Option<StoredSum>> {
         if entries.is_empty() {
             return Ok(None);
         }
-        // The log may have grown during the check.
-        if !batch.log.can_accept(entries) {
-            self.record_conflict(batch);
+        let addition = (self.running_sum).add_uploads(&commit.round, &mut commit.certified);
+        let buffer = match addition.await {
+            Ok(buffer) => buffer,
+            Err(error) => {
+                if let AggregatorError::Sum(SumError::Read { body_index, .. }) = error {
+                    let device_id = entries[body_index].device_id();
+                    self.remove_uploads(commit, |upload| upload.device_id() == device_id, drop);
+                }
+                return self.appender.back_off("add", error).await.map(|()| None);
+            }
+        };
+        // The log may have grown during the addition.
+        if !commit.log.can_accept(entries) {
+            self.record_conflict(entries.len());
+            self.running_sum.discard_uploads();
             return Ok(None);
         }
-        let round = batch.log.round();
-        match (self
-            .running_sum
-            .add_batch(round, batch.parameters, &mut batch.adder))
-        .await
-        {
-            Ok(buffer) => self.store_checkpoint(&batch.log, buffer).await,
-            Err(error) => self.appender.back_off("add", error).await.map(|()| None),
-        }
+        let batches = commit.certified.iter().map(|certified| &certified.batch);
+        let batch_file = encode_batch_file(batches);
+        self.store_blobs(&commit.log, buffer, batch_file).await
     }
 
-    /// Returns `None` if the round closed before the stores took the sum.
-    async fn store_checkpoint(
+    /// Returns `None` if the round closed before the stores took both blobs.
+    async fn store_blobs(
         &mut self,
         log: &RoundLog,
         buffer: Arc<BlobBuffer>,
+        batch_file: Bytes,
     ) -> Result<Option<StoredSum>> {
         while self.appender.view.is_round_open(log.round()) {
-            match self.running_sum.store_checkpoint(buffer.clone()).await {
+            match (self
+                .running_sum
+                .store_blobs(buffer.clone(), batch_file.clone()))
+            .await
+            {
                 Ok(sum) => return Ok(Some(sum)),
                 Err(error) => self.appender.back_off("checkpoint", error).await?,
             }
@@ -182,31 +212,27 @@ impl Persister<'_> {
     }
 
     /// Continues from `sum`, which the log now names.
-    async fn commit_sum(
-        &mut self,
-        batch: &mut CheckedBatch,
-        sum: StoredSum,
-    ) -> Result<AppendedBatch> {
-        let extent = Extent::new(batch.log.count_members(), Exclusion::None);
+    async fn commit_sum(&mut self, commit: &mut Commit, sum: StoredSum) -> Result<AppendedBatch> {
+        let extent = Extent::new(commit.log.count_members(), Exclusion::None);
         // This frees the staging slots, and lets the node report its flush.
-        let replies: Vec<_> =
-            (batch.accepted.drain(..).map(|upload| upload.pending.reply)).collect();
+        let uploads = (commit.certified.drain(..)).flat_map(|certified| certified.uploads);
+        let replies = Vec::from_iter(uploads.map(|upload| upload.pending.reply));
         self.metrics.committed_updates.inc_by(replies.len() as u64);
-        (self.metrics.commit_seconds).observe(batch.started_at.elapsed().as_secs_f64());
-        // This outlasts the round's deadline, because the result needs the checkpoint.
-        while let Err(error) = self.running_sum.repair_checkpoint(&sum).await {
+        (self.metrics.commit_seconds).observe(commit.started_at.elapsed().as_secs_f64());
+        // This outlasts the round's deadline, because the result needs both blobs.
+        while let Err(error) = self.running_sum.repair_blobs(&sum).await {
             self.appender.back_off("checkpoint", error).await?;
         }
         Ok(AppendedBatch {
-            log: Arc::clone(&batch.log),
+            log: Arc::clone(&commit.log),
             extent,
             replies,
             superseded: self.running_sum.commit_checkpoint(sum),
         })
     }
 
-    fn record_conflict(&self, batch: &CheckedBatch) {
-        tracing::debug!(upload_count = batch.accepted.len(), "a batch is void");
+    fn record_conflict(&self, upload_count: usize) {
+        tracing::debug!(upload_count, "a batch is void");
         self.metrics.append_conflicts.inc();
     }
 }

@@ -1,4 +1,5 @@
-//! Complete uploads that wait for the committer. Each holds its staging slot, which bounds the queue.
+//! Complete uploads that wait for the replicas, and then for the committer. Each holds its staging
+//! slot, which bounds the queue.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -6,38 +7,50 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::{ProvenUpload, StagedUpload};
-use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{DeviceId, Entry, RoundNumber, ValidEntry};
+use onesum_crypto::StagedBody;
+use onesum_protocol::api::RefusalReason;
+use onesum_protocol::{DeviceId, Entry, RoundNumber, UploadPrefix};
+use onesum_quorum::StoredBatch;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-/// A staged body whose proof holds.
-pub(crate) type ProvenBody = Box<dyn StagedUpload + Send>;
-
-/// The node lost a complete upload before its verdict, so the device must send it again.
+/// Why a complete upload got no verdict. Its device may send another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the aggregator could not read the staged body back; upload it again")]
-pub(crate) struct BodyLost;
+pub(crate) enum UploadFailure {
+    #[error("the upload does not have the digests that the entry names")]
+    Damaged,
+    #[error("the aggregator could not read the staged body back; upload it again")]
+    Lost,
+    #[error(
+        "too few enclave replicas can open their envelope; fetch the current round, and prepare the update again"
+    )]
+    Envelopes,
+    #[error("the enclave replicas refuse the entry's credential or signature")]
+    Entry,
+    #[error("the enclave replicas that answered disagree about this upload; upload it again")]
+    Undecided,
+}
 
-/// A complete upload with the result of its validation.
-pub(super) struct QueuedUpload<T = Result<ProvenBody, RefusedUpload>> {
+/// An upload whose body matches its proof.
+pub(crate) struct ValidatedUpload {
+    pub prefix: UploadPrefix,
+    pub body: Box<dyn StagedBody + Send>,
+}
+
+/// A complete upload with what is known of it.
+pub(super) struct QueuedUpload<T = ValidatedUpload> {
     pub pending: PendingUpload,
     pub content: T,
 }
 
-impl StagedUpload for QueuedUpload<ProvenBody> {
-    fn proven_upload(&self) -> &ProvenUpload {
-        self.content.proven_upload()
-    }
-
+impl StagedBody for QueuedUpload {
     fn read_range<'a>(
         &'a self,
         range: Range<usize>,
         scratch: &'a mut Vec<u8>,
     ) -> io::Result<&'a [u8]> {
-        self.content.read_range(range, scratch)
+        self.content.body.read_range(range, scratch)
     }
 }
 
@@ -50,11 +63,32 @@ impl<T> QueuedUpload<T> {
     pub fn settle(self) {
         self.pending.reply.settle();
     }
+}
 
-    pub fn map_content<U>(self, map: impl FnOnce(T) -> U) -> QueuedUpload<U> {
-        QueuedUpload {
-            pending: self.pending,
-            content: map(self.content),
+/// The uploads of one batch certificate, in its order. They become members together or not at all.
+pub(super) struct CertifiedUploads {
+    pub batch: StoredBatch,
+    pub uploads: Vec<QueuedUpload>,
+}
+
+/// What the committer appends to a round's log.
+pub(super) enum Decision {
+    Certified(CertifiedUploads),
+    Refused(QueuedUpload<RefusalReason>),
+}
+
+impl Decision {
+    pub fn round(&self) -> RoundNumber {
+        match self {
+            Self::Certified(certified) => certified.uploads[0].pending.round,
+            Self::Refused(upload) => upload.pending.round,
+        }
+    }
+
+    pub fn count_uploads(&self) -> usize {
+        match self {
+            Self::Certified(certified) => certified.uploads.len(),
+            Self::Refused(_) => 1,
         }
     }
 }
@@ -64,16 +98,22 @@ pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
     pub reply: Reply,
+    /// Dropped once the upload no longer waits for its first answer from the replicas.
+    certification_guard: Option<oneshot::Sender<()>>,
     _registration: Registration,
 }
 
-/// Wakes an upload's request. Dropping it reports [`BodyLost`].
-pub(crate) struct Reply(oneshot::Sender<()>);
+/// Wakes an upload's request. Dropping it reports [`UploadFailure::Lost`].
+pub(crate) struct Reply(oneshot::Sender<Result<(), UploadFailure>>);
 
 impl Reply {
     /// Reports that the ledger has the answer: a verdict, a revocation, no room, or the close.
     pub fn settle(self) {
-        let _request_has_ended = self.0.send(());
+        let _request_has_ended = self.0.send(Ok(()));
+    }
+
+    pub fn fail(self, failure: UploadFailure) {
+        let _request_has_ended = self.0.send(Err(failure));
     }
 }
 
@@ -106,8 +146,10 @@ impl Drop for Registration {
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {
-    uploads: Mutex<VecDeque<QueuedUpload>>,
-    pushed: Notify,
+    validated: Mutex<VecDeque<QueuedUpload>>,
+    validated_pushed: Notify,
+    decisions: Mutex<VecDeque<Decision>>,
+    decision_pushed: Notify,
     flush_requested: Notify,
     queue_times: QueueTimes,
 }
@@ -118,33 +160,87 @@ impl CommitQueue {
     pub fn register_upload(
         &self,
         round: RoundNumber,
-        entry: &ValidEntry,
+        entry: Entry,
     ) -> (
         PendingUpload,
-        impl Future<Output = Result<(), BodyLost>> + use<>,
+        impl Future<Output = Result<(), UploadFailure>> + use<>,
     ) {
         let (sender, receiver) = oneshot::channel();
         let pending = PendingUpload {
             round,
-            entry: *entry.entry(),
+            entry,
             reply: Reply(sender),
+            certification_guard: None,
             _registration: Registration::new(&self.queue_times),
         };
-        (pending, async { receiver.await.map_err(|_| BodyLost) })
+        (pending, async {
+            receiver.await.unwrap_or(Err(UploadFailure::Lost))
+        })
     }
 
-    pub fn push(&self, pending: PendingUpload, content: Result<ProvenBody, RefusedUpload>) {
-        self.uploads
-            .lock()
-            .push_back(QueuedUpload { pending, content });
-        self.pushed.notify_one();
+    /// Queues an upload for the replicas. The future resolves when it no longer waits for them.
+    pub fn push_validated(
+        &self,
+        mut pending: PendingUpload,
+        content: ValidatedUpload,
+    ) -> impl Future<Output = ()> + use<> {
+        let (guard, dropped) = oneshot::channel();
+        pending.certification_guard = Some(guard);
+        (self.validated.lock()).push_back(QueuedUpload { pending, content });
+        self.validated_pushed.notify_one();
+        async { drop(dropped.await) }
     }
 
-    /// Returns `uploads` to the front of the queue. They do not wait for the commit interval again.
-    pub(super) fn requeue(&self, uploads: Vec<QueuedUpload>) {
+    pub fn push_refused(&self, mut pending: PendingUpload, reason: RefusalReason) {
+        pending.certification_guard = None;
+        self.push_decision(Decision::Refused(QueuedUpload {
+            pending,
+            content: reason,
+        }));
+    }
+
+    pub(super) fn push_certified(&self, mut certified: CertifiedUploads) {
+        for upload in &mut certified.uploads {
+            upload.pending.certification_guard = None;
+        }
+        self.push_decision(Decision::Certified(certified));
+    }
+
+    fn push_decision(&self, decision: Decision) {
+        self.decisions.lock().push_back(decision);
+        self.decision_pushed.notify_one();
+    }
+
+    /// Returns `uploads` to the front of the queue for the replicas.
+    pub(super) fn requeue_uploads(&self, uploads: Vec<QueuedUpload>) {
         for upload in uploads.into_iter().rev() {
-            self.uploads.lock().push_front(upload);
-            self.pushed.notify_one();
+            self.validated.lock().push_front(upload);
+            self.validated_pushed.notify_one();
+        }
+    }
+
+    /// Returns `batch` if no upload `is_removed`. Otherwise it passes those to `finish_upload`, and
+    /// queues the others for a new certificate.
+    pub(super) fn remove_uploads(
+        &self,
+        mut batch: CertifiedUploads,
+        is_removed: impl Fn(&QueuedUpload) -> bool,
+        finish_upload: impl FnMut(QueuedUpload),
+    ) -> Option<CertifiedUploads> {
+        let upload_count = batch.uploads.len();
+        (batch.uploads.extract_if(.., |upload| is_removed(upload))).for_each(finish_upload);
+        if batch.uploads.len() == upload_count {
+            return Some(batch);
+        }
+        self.requeue_uploads(batch.uploads);
+        None
+    }
+
+    /// Returns `decisions` to the front of their queue. They do not wait for the commit interval again.
+    pub(super) fn requeue_decisions(&self, decisions: Vec<Decision>) {
+        for decision in decisions.into_iter().rev() {
+            self.decisions.lock().push_front(decision);
+            self.decision_pushed.notify_one();
             self.request_flush();
         }
     }
@@ -154,7 +250,7 @@ impl CommitQueue {
         (self.queue_times.lock().values().next()).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// Makes the committer start its next batch without waiting for the commit interval.
+    /// Makes the committer start its next commit without waiting for the commit interval.
     pub fn request_flush(&self) {
         self.flush_requested.notify_one();
     }
@@ -163,20 +259,46 @@ impl CommitQueue {
         self.flush_requested.notified().await;
     }
 
-    pub(super) async fn wait_for_length(&self, upload_count: usize) {
-        while self.uploads.lock().len() < upload_count {
-            self.pushed.notified().await;
+    pub(super) async fn wait_for_validated(&self, upload_count: usize) {
+        while self.validated.lock().len() < upload_count {
+            self.validated_pushed.notified().await;
         }
     }
 
-    /// Takes up to `max_count` of the oldest uploads, all of one round.
-    pub(super) fn take_batch(&self, max_count: usize) -> Vec<QueuedUpload> {
-        let mut uploads = self.uploads.lock();
-        let count = uploads
-            .iter()
-            .take(max_count)
+    pub(super) async fn wait_for_decided(&self, upload_count: usize) {
+        let count_uploads = || {
+            self.decisions
+                .lock()
+                .iter()
+                .map(Decision::count_uploads)
+                .sum()
+        };
+        while upload_count > count_uploads() {
+            self.decision_pushed.notified().await;
+        }
+    }
+
+    /// Takes up to `max_count` of the oldest uploads that wait for the replicas, all of one round.
+    pub(super) fn take_validated(&self, max_count: usize) -> Vec<QueuedUpload> {
+        let mut uploads = self.validated.lock();
+        let count = (uploads.iter().take(max_count))
             .take_while(|upload| upload.pending.round == uploads[0].pending.round)
             .count();
         uploads.drain(..count).collect()
+    }
+
+    /// Takes the oldest decision, and further ones of its round up to `max_count` uploads in all.
+    pub(super) fn take_decisions(&self, max_count: usize) -> Vec<Decision> {
+        let (mut decisions, mut upload_count) = (self.decisions.lock(), 0);
+        let taken = decisions
+            .iter()
+            .enumerate()
+            .take_while(|(index, decision)| {
+                upload_count += decision.count_uploads();
+                *index == 0
+                    || (upload_count <= max_count && decision.round() == decisions[0].round())
+            });
+        let count = taken.count();
+        decisions.drain(..count).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! One process's running sum of one round, and the checkpoints that make it durable.
+//! One process's running sum of one round, and the blobs that make each commit durable.
 //!
 //! Invariant: `committed` is the sum of exactly the bodies in this process's batches in the log.
 //! A batch is added to a working copy, which is rebuilt from `committed` if the batch is void.
@@ -6,31 +6,46 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::RoundParameters;
+use bytes::Bytes;
 use onesum_crypto::parallel::BatchAdder;
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_crypto::{MaskedSum, RoundParameters};
+use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
-use onesum_state::blobs::build_checkpoint_directory;
-use onesum_state::ledger::{Checkpoint, ProcessId};
+use onesum_state::blobs::{build_batch_directory, build_checkpoint_directory};
+use onesum_state::ledger::{BatchFile, Checkpoint, ProcessId};
 use onesum_storage::{BlobBuffer, CheckpointStore, WrittenCheckpoint};
 use tokio::time::Instant;
 
+use super::queue::CertifiedUploads;
 use crate::error::{AggregatorError, Result};
-
-type Sum = onesum_crypto::RunningSum;
 
 /// Retired sums kept for reuse, since fresh memory costs a page fault per 4 KiB.
 pub(crate) const SPARE_SUM_COUNT: usize = 2;
 
-/// After this time since its write, a checkpoint is also checked before each attempt to append it.
-const CHECKPOINT_RECHECK_DELAY: Duration = Duration::from_secs(1);
+/// After this time since their write, the blobs are also checked before each attempt to append their record.
+const BLOB_RECHECK_DELAY: Duration = Duration::from_secs(1);
 
-/// A running sum that is durable in the blob stores.
+/// A running sum and the certified batches of its latest members, both durable in the blob stores.
 pub(super) struct StoredSum {
     pub checkpoint: Checkpoint,
+    pub batch_file: BatchFile,
+    sum: WrittenSum,
+    batches: (WrittenCheckpoint, Bytes),
+    write_started_at: Instant,
+}
+
+struct WrittenSum {
     written: WrittenCheckpoint,
     buffer: Arc<BlobBuffer>,
-    write_started_at: Instant,
+}
+
+impl StoredSum {
+    fn list_blobs(&self) -> [(&WrittenCheckpoint, Bytes); 2] {
+        [
+            (&self.sum.written, self.sum.buffer.share_bytes()),
+            (&self.batches.0, self.batches.1.clone()),
+        ]
+    }
 }
 
 /// A checkpoint that its process no longer reads. It stays in the stores if this is dropped.
@@ -51,9 +66,10 @@ pub(super) struct RunningSum {
     process: ProcessId,
     sum_size: usize,
     round: RoundNumber,
-    committed: Option<StoredSum>,
+    committed: Option<WrittenSum>,
     /// The committed sum, decoded, plus the batch that is being saved.
-    working: Option<Sum>,
+    working: Option<MaskedSum>,
+    adder: BatchAdder,
     attempt_count: u64,
     spare_sums: Vec<Arc<BlobBuffer>>,
 }
@@ -67,6 +83,7 @@ impl RunningSum {
             round: RoundNumber::FIRST,
             committed: None,
             working: None,
+            adder: BatchAdder::default(),
             attempt_count: 0,
             spare_sums: Vec::new(),
         }
@@ -82,103 +99,131 @@ impl RunningSum {
         }
     }
 
-    /// Returns the encoding of the committed sum plus the batch that `adder` has accepted.
-    pub async fn add_batch(
+    /// Returns the encoding of the committed sum plus the bodies of `batches`, which it leaves as they are.
+    pub async fn add_uploads(
         &mut self,
-        round: RoundNumber,
-        parameters: RoundParameters,
-        adder: &mut BatchAdder,
+        round: &Round,
+        batches: &mut Vec<CertifiedUploads>,
     ) -> Result<Arc<BlobBuffer>> {
-        self.enter_round(round);
+        self.enter_round(round.number());
         let mut checkpoint = self.take_buffer().map_err(AggregatorError::Staging)?;
         let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
-        let (working, mut moved_adder) = (self.working.take(), std::mem::take(adder));
+        let (working, mut adder) = (self.working.take(), std::mem::take(&mut self.adder));
+        let (parameters, moved_batches) = (round.to_parameters(), std::mem::take(batches));
         let addition = run_blocking(move || {
-            let mut sum = match working {
-                Some(sum) => sum,
-                None => decode_sum(&parameters, committed.as_deref())?,
+            let add_bodies = || {
+                let mut sum = match working {
+                    Some(sum) => sum,
+                    None => decode_sum(&parameters, committed.as_deref())?,
+                };
+                let bodies = Vec::from_iter(moved_batches.iter().flat_map(|batch| &batch.uploads));
+                adder.add_bodies(&mut sum, &bodies)?;
+                sum.write_checkpoint(&mut checkpoint);
+                Result::<_>::Ok((Some(sum), checkpoint))
             };
-            moved_adder.add_accepted(&mut sum)?;
-            sum.write_checkpoint(&mut checkpoint);
-            Result::<_>::Ok((Some(sum), moved_adder, checkpoint))
+            (add_bodies(), adder, moved_batches)
         });
-        let checkpoint;
-        (self.working, *adder, checkpoint) = addition.await?;
+        let (result, checkpoint);
+        (result, self.adder, *batches) = addition.await;
+        (self.working, checkpoint) = result?;
         Ok(Arc::new(checkpoint))
     }
 
-    /// Writes a sum to the blob stores under a name that has never been deleted.
+    /// Writes a sum and its `batch_file` to the blob stores, under names that have never been deleted.
     ///
-    /// A retry reuses the name. Otherwise an outage of a majority would fill the remaining store.
-    pub async fn store_checkpoint(&mut self, buffer: Arc<BlobBuffer>) -> Result<StoredSum> {
+    /// A retry reuses the names. Otherwise an outage of a majority would fill the remaining store.
+    pub async fn store_blobs(
+        &mut self,
+        buffer: Arc<BlobBuffer>,
+        batch_file: Bytes,
+    ) -> Result<StoredSum> {
         let (attempt, write_started_at) = (self.attempt_count + 1, Instant::now());
-        let directory = build_checkpoint_directory(self.round, self.process, attempt);
-        let written = self.store.put(&directory, buffer.share_bytes()).await?;
+        let sum_directory = build_checkpoint_directory(self.round, self.process, attempt);
+        let batch_directory = build_batch_directory(self.round, self.process, attempt);
+        let (written, written_batches) = tokio::join!(
+            biased;
+            self.store.put(&sum_directory, buffer.share_bytes()),
+            self.store.put(&batch_directory, batch_file.clone())
+        );
+        let (written, written_batches) = (written?, written_batches?);
         self.attempt_count = attempt;
-        let checkpoint = Checkpoint {
-            process: self.process,
-            attempt,
-            digest: Digest(written.location.name.digest),
-            holder_ids: written.location.holders.0,
-        };
         Ok(StoredSum {
-            checkpoint,
-            written,
-            buffer,
+            checkpoint: Checkpoint {
+                process: self.process,
+                attempt,
+                digest: Digest(written.location.name.digest),
+                holder_ids: written.location.holders.0,
+            },
+            batch_file: BatchFile {
+                digest: Digest(written_batches.location.name.digest),
+                holder_ids: written_batches.location.holders.0,
+            },
+            sum: WrittenSum { written, buffer },
+            batches: (written_batches, batch_file),
             write_started_at,
         })
     }
 
-    /// Writes `sum` again if a restore has removed it. A restore between its write and its append
-    /// leaves no trace in the ledger, which would then name a checkpoint that no store has.
-    pub async fn repair_checkpoint(&self, sum: &StoredSum) -> Result<()> {
-        if !self.store.has_copy(&sum.written.location).await? {
-            self.rewrite_checkpoint(sum).await?;
-        }
-        Ok(())
+    /// Writes each blob of `sum` again if a restore has removed it. A restore between its write and its
+    /// append leaves no trace in the ledger, which would then name a blob that no store has.
+    pub async fn repair_blobs(&self, sum: &StoredSum) -> Result<()> {
+        let repair_blob = async |(written, content): (&WrittenCheckpoint, Bytes)| match self
+            .store
+            .has_copy(&written.location)
+            .await?
+        {
+            true => Ok(()),
+            false => self.rewrite_blob(written, content).await,
+        };
+        let [checkpoint, batch_file] = sum.list_blobs().map(repair_blob);
+        tokio::try_join!(biased; checkpoint, batch_file).map(drop)
     }
 
-    /// Writes `sum` again if a command has changed the stores since its write. A delayed commit also gets
-    /// [`Self::repair_checkpoint`], since the check after the append is lost if this process exits, which
-    /// the restore that caused the delay makes likely.
+    /// Writes the blobs of `sum` again if a command has changed the stores since their write. A delayed
+    /// commit also gets [`Self::repair_blobs`], since the check after the append is lost if this process
+    /// exits, which the restore that caused the delay makes likely.
     pub async fn prepare_append(&self, sum: &StoredSum) -> Result<()> {
-        if !self.store.is_placement_current(&sum.written) {
-            return self.rewrite_checkpoint(sum).await;
+        for (written, content) in sum.list_blobs() {
+            if !self.store.is_placement_current(written) {
+                self.rewrite_blob(written, content).await?;
+            }
         }
-        if sum.write_started_at.elapsed() < CHECKPOINT_RECHECK_DELAY {
+        if sum.write_started_at.elapsed() < BLOB_RECHECK_DELAY {
             return Ok(());
         }
-        self.repair_checkpoint(sum).await
+        self.repair_blobs(sum).await
     }
 
-    async fn rewrite_checkpoint(&self, sum: &StoredSum) -> Result<()> {
-        let directory = &sum.written.location.name.directory;
-        self.store.put(directory, sum.buffer.share_bytes()).await?;
+    async fn rewrite_blob(&self, written: &WrittenCheckpoint, content: Bytes) -> Result<()> {
+        (self.store.put(&written.location.name.directory, content)).await?;
         Ok(())
     }
 
-    /// Makes `sum`, which the log now names, the committed sum, and returns the previous one.
+    /// Makes `sum`, which the log now names, the committed sum, and returns the previous checkpoint.
     pub fn commit_checkpoint(&mut self, sum: StoredSum) -> Option<SupersededCheckpoint> {
-        let superseded = self.committed.replace(sum)?;
-        Some(self.release_checkpoint(superseded))
+        let superseded = self.committed.replace(sum.sum)?;
+        self.keep_spare(superseded.buffer);
+        Some(self.release_blob(superseded.written))
     }
 
-    /// Deletes a sum that the log does not name, and that no transaction in flight can make it name.
-    pub fn discard_checkpoint(&mut self, sum: StoredSum) {
-        self.discard_batch();
-        self.release_checkpoint(sum).delete_in_background();
+    /// Deletes the blobs of a sum that the log does not name, and that no transaction in flight can make it name.
+    pub fn discard_checkpoint(&mut self, stored: StoredSum) {
+        self.discard_uploads();
+        self.keep_spare(stored.sum.buffer);
+        for written in [stored.sum.written, stored.batches.0] {
+            self.release_blob(written).delete_in_background();
+        }
     }
 
-    /// Undoes the last [`Self::add_batch`].
-    fn discard_batch(&mut self) {
+    /// Undoes the last [`Self::add_uploads`].
+    pub fn discard_uploads(&mut self) {
         self.working = None;
     }
 
-    fn release_checkpoint(&mut self, sum: StoredSum) -> SupersededCheckpoint {
-        self.keep_spare(sum.buffer);
+    fn release_blob(&self, written: WrittenCheckpoint) -> SupersededCheckpoint {
         SupersededCheckpoint {
             store: self.store.clone(),
-            written: sum.written,
+            written,
         }
     }
 
@@ -199,9 +244,9 @@ impl RunningSum {
     }
 }
 
-fn decode_sum(parameters: &RoundParameters, checkpoint: Option<&BlobBuffer>) -> Result<Sum> {
+fn decode_sum(parameters: &RoundParameters, checkpoint: Option<&BlobBuffer>) -> Result<MaskedSum> {
     Ok(match checkpoint {
-        Some(checkpoint) => Sum::from_checkpoint(parameters, checkpoint)?,
-        None => Sum::new(parameters),
+        Some(checkpoint) => MaskedSum::from_checkpoint(parameters, checkpoint)?,
+        None => MaskedSum::new(parameters),
     })
 }

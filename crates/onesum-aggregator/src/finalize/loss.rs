@@ -1,4 +1,4 @@
-//! Decides when an operator's request aborts a round whose checkpoints are unreadable.
+//! Decides when an operator's request aborts a round whose checkpoints or certified batches are unreadable.
 //!
 //! Nothing else does: a store that lacks a checkpoint may have another disk for a while.
 

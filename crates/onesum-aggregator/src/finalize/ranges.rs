@@ -5,8 +5,8 @@
 //! those sums, which together have the size of one checkpoint. It waits for none: until a range's sum
 //! appears, it adds that range itself.
 //!
-//! No digest covers a range of a checkpoint. The total is checked against the members' commitments
-//! before the release. `journal/finalization-by-ranges.md` compares this with a tree.
+//! No digest covers a range of a checkpoint. The unmasked total is checked against the members'
+//! commitments. `journal/finalization-by-ranges.md` compares this with a tree.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use onesum_crypto::parallel::{add_checkpoint_range, add_to_range_sum};
-use onesum_crypto::{CheckpointRange, RangeSum, RunningSum};
+use onesum_crypto::{CheckpointRange, MaskedSum, RangeSum};
 use onesum_protocol::{Digest, Round};
 use onesum_state::blobs::{build_range_directory, locate_checkpoint, locate_range_sum};
 use onesum_state::ledger::{
@@ -66,7 +66,7 @@ impl<'a> AdditionPlan<'a> {
     fn new(round: &'a Round, log: &RoundLog) -> Option<Self> {
         let (layout, checkpoints) = (round.task().layout(), log.list_checkpoints());
         let range_count = (checkpoints.len().div_ceil(CHECKPOINTS_PER_RANGE))
-            .min(2 + RunningSum::get_checkpoint_size(layout) / MIN_RANGE_SIZE)
+            .min(2 + MaskedSum::get_checkpoint_size(layout) / MIN_RANGE_SIZE)
             .min(MAX_RANGE_COUNT);
         let ranges = CheckpointRange::split(layout, range_count);
         (ranges.len() > 1).then_some(Self {
@@ -84,7 +84,7 @@ impl<'a> AdditionPlan<'a> {
 
 impl CheckpointAdder {
     /// Adds the checkpoints of `log` with the help of other nodes, if there are many.
-    pub async fn add_by_ranges(&self, round: &Round, log: &RoundLog) -> Result<RunningSum> {
+    pub async fn add_by_ranges(&self, round: &Round, log: &RoundLog) -> Result<MaskedSum> {
         let Some(plan) = AdditionPlan::new(round, log) else {
             return add_checkpoints(&self.store, round, log).await;
         };
@@ -109,7 +109,7 @@ impl CheckpointAdder {
         let addition = fold_reads(
             round.number(),
             range_sums,
-            move || RunningSum::new(&parameters),
+            move || MaskedSum::new(&parameters),
             |sum, (range, bytes): (_, Bytes)| add_checkpoint_range(sum, &range, &bytes),
         );
         tokio::select! {

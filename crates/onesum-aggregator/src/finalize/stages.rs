@@ -5,10 +5,9 @@
 //! | `seal` | the close | Stores the final watermark at a quorum. |
 //! | `add` | the close | Adds the checkpoints. |
 //! | `store members` | `seal` | Encodes and stores the member list. |
-//! | `check` | `seal`, `add` | Compares the masked sum with the commitments, and computes its digest. |
-//! | `release` | `check` | Has the replicas certify that digest and release the key. |
-//! | `unmask` | `release` | Removes the mask. |
-//! | `verify`, `store sum` | `unmask` | Checks the result as a device will, while it is stored. |
+//! | `release` | `seal`, `add` | Has the replicas decide the member set, and release their sums. |
+//! | `unmask` | `release` | Tries pairs of those sums, until the result opens the members' commitments. |
+//! | `store sum` | `unmask` | Stores the result. |
 //!
 //! The outcome is a function of the round's log and checkpoints, so every node computes the same one.
 
@@ -18,22 +17,22 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, ready, select};
-use onesum_crypto::RunningSum;
+use onesum_crypto::MaskedSum;
 use onesum_protocol::{
-    AbortReason, Digest, Document, MaskedSum, OpenedSum, Outcome, Round, RoundNumber, UnmaskedSum,
-    Verdict,
+    AbortReason, Digest, Document, OpenedSum, Outcome, Round, RoundNumber, Verdict, open_sum,
 };
-use onesum_quorum::{Quorum, QuorumError, SharedMembers};
+use onesum_quorum::{Quorum, QuorumError, ReleasedSums, SharedMembers};
 use onesum_runtime::run_blocking;
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, LedgerView, RoundLog};
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, timeout};
 
-use super::checkpoints::{add_checkpoints, close_sum};
+use super::checkpoints::{add_checkpoints, check_member_count, describe_error};
 use super::loss::CheckpointLoss;
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
+use crate::batches::BatchStore;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::lease::record_progress;
@@ -44,18 +43,13 @@ const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);
 
 const STORAGE_LOST: Verdict = build_abort(AbortReason::StorageLost);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Computation {
-    First,
-    Final,
-}
-
 pub(crate) struct OutcomeBuilder {
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
     pub adder: CheckpointAdder,
     pub checkpoint_loss: CheckpointLoss,
     pub quorum: Quorum,
+    pub batches: Arc<BatchStore>,
     pub view: Arc<LedgerView>,
     pub announcements: Arc<Announcements>,
     pub watermarks: Arc<Watermarks>,
@@ -127,7 +121,7 @@ impl OutcomeBuilder {
         &self,
         round: &Round,
         log: &RoundLog,
-        addition: impl Future<Output = Result<RunningSum>>,
+        addition: impl Future<Output = Result<MaskedSum>>,
     ) -> Result<Verdict> {
         if log.count_members() < round.task().parameters().min_member_count {
             return Ok(build_abort(AbortReason::TooFewMembers));
@@ -161,92 +155,62 @@ impl OutcomeBuilder {
 
     /// Returns the verdict that publishes the result of `addition`.
     ///
-    /// If that sum is unreadable or wrong, it is computed once more from whole checkpoints, which have
-    /// digests. That rules out a corrupt range and a transient fault of any machine, so the second
+    /// If that sum is unreadable or opens nothing, it is computed once more from whole checkpoints, which
+    /// have digests. That rules out a corrupt range and a transient fault of any machine, so the second
     /// sum is final.
     async fn publish_sum(
         &self,
         round: &Round,
         log: &RoundLog,
-        addition: impl Future<Output = Result<RunningSum>>,
+        addition: impl Future<Output = Result<MaskedSum>>,
     ) -> Result<Verdict> {
-        match self
-            .open_sum(round, log, addition, Computation::First)
-            .await
-        {
-            Ok(Some(verdict)) => return Ok(verdict),
-            Ok(None) => {
-                tracing::warn!(round = %log.round(), "the sum contradicts the commitments; computing it again")
-            }
-            Err(AggregatorError::CheckpointUnreadable { .. }) => {}
-            Err(error) => return Err(error),
+        let check_sum = |sum| check_member_count(&sum, log).map(|()| sum);
+        let add_whole_checkpoints = async || {
+            check_sum(run_stage("add", add_checkpoints(&self.adder.store, round, log)).await?)
+        };
+        let sum = match addition.await.and_then(check_sum) {
+            Err(AggregatorError::CheckpointUnreadable { .. }) => add_whole_checkpoints().await?,
+            result => result?,
+        };
+        // The release spends the members' updates, so a round whose checkpoints are lost gets none.
+        let mut released = run_stage("release", self.release_sums(round, log)).await?;
+        let mut opened = unmask_sum(sum, &mut released).await?;
+        if opened.is_none() {
+            tracing::warn!(round = %log.round(), "the sum contradicts the commitments; computing it again");
+            opened = unmask_sum(add_whole_checkpoints().await?, &mut released).await?;
         }
-        let addition = run_stage("add", add_checkpoints(&self.adder.store, round, log));
-        let verdict = self
-            .open_sum(round, log, addition, Computation::Final)
-            .await?;
-        Ok(verdict.unwrap_or(build_abort(AbortReason::CommitmentMismatch)))
+        let Some(OpenedSum { result, verdict }) = opened else {
+            return Ok(build_abort(AbortReason::CommitmentMismatch));
+        };
+        let write = self.archive.store_result_file(log.round(), result.into());
+        run_stage("store sum", write).await?;
+        Ok(verdict)
     }
 
-    /// Runs the stages after `addition`. Returns `None` if the sum contradicts the commitments.
-    async fn open_sum(
-        &self,
-        round: &Round,
-        log: &RoundLog,
-        addition: impl Future<Output = Result<RunningSum>>,
-        computation: Computation,
-    ) -> Result<Option<Verdict>> {
-        let commitment_sum = self.quorum.fetch_commitment_sum(round, log.members());
-        let (sum, commitment_sum) = tokio::join!(addition, commitment_sum);
-        let sum = close_sum(sum?, log, &commitment_sum?)?;
-        let check = run_blocking(move || {
-            let checks = rayon::join(|| sum.matches_commitments(), || sum.compute_digest());
-            (checks, sum)
-        });
-        let ((is_valid, digest), sum) = run_stage("check", check).await;
-        // The release fixes the sum for good. An abort for a mismatch needs one as its evidence.
-        if !is_valid && computation == Computation::First {
+    async fn release_sums(&self, round: &Round, log: &RoundLog) -> Result<ReleasedSums> {
+        let release = (self.quorum).release_sums(round, log.members(), self.batches.clone());
+        release
+            .await
+            .map_err(|error| match error.is_missing_input() {
+                true => describe_error(log.round(), error),
+                false => error.into(),
+            })
+    }
+}
+
+/// Returns `None` if the sums of a quorum do not open `sum`. Two of those are true, so `sum` is wrong.
+async fn unmask_sum(sum: MaskedSum, released: &mut ReleasedSums) -> Result<Option<OpenedSum>> {
+    let sum = Arc::new(sum);
+    loop {
+        let (sum, replica_sums) = (Arc::clone(&sum), released.sums());
+        let (release, row_sums) = (released.release, released.row_sums.clone());
+        let unmasking = run_blocking(move || open_sum(&sum, &release, &row_sums, &replica_sums));
+        if let Ok(opened) = run_stage("unmask", unmasking).await {
+            return Ok(Some(opened));
+        }
+        if !released.wait_for_next().await? {
             return Ok(None);
         }
-        self.release_and_unmask(round, log, sum, digest).await
-    }
-
-    /// Returns `None` if the unmasked sum does not verify. The release names the `digest` of
-    /// `masked_sum`, so that nothing can be changed once the key is known.
-    async fn release_and_unmask(
-        &self,
-        round: &Round,
-        log: &RoundLog,
-        masked_sum: MaskedSum,
-        digest: Digest,
-    ) -> Result<Option<Verdict>> {
-        let release = self.quorum.release_key(round, log.members(), digest);
-        let (release, key) = run_stage("release", release).await?;
-        let unmasking = run_blocking(move || masked_sum.remove_mask(&release, &key));
-        let verdict = match run_stage("unmask", unmasking).await {
-            Ok(sum) => {
-                let sum = Arc::new(sum);
-                let verified_sum = Arc::clone(&sum);
-                // No outcome names a file that fails, so it is never served, and expires with its round.
-                let (verification, verdict) = tokio::try_join!(
-                    run_stage("verify", run_blocking(move || verified_sum.verify())).map(Ok),
-                    run_stage("store sum", self.store_sum(log.round(), sum)),
-                )?;
-                verification.map(|()| verdict)
-            }
-            Err(error) => Err(error),
-        };
-        let log_error = |error: &_| {
-            tracing::warn!(round = %log.round(), %error, "the unmasked sum does not verify");
-        };
-        Ok(verdict.inspect_err(log_error).ok())
-    }
-
-    /// Returns the verdict that names the stored file.
-    async fn store_sum(&self, round: RoundNumber, sum: Arc<UnmaskedSum>) -> Result<Verdict> {
-        let OpenedSum { result, verdict } = run_blocking(move || sum.encode_result()).await;
-        self.archive.store_result_file(round, result.into()).await?;
-        Ok(verdict)
     }
 }
 

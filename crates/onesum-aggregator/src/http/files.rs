@@ -5,11 +5,11 @@ use std::ops::{self, Bound};
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range};
 use onesum_protocol::api::ErrorCode;
 
 use crate::request_error::{RequestError, RequestResult};
+use crate::results::FilePart;
 
 pub(super) const IMMUTABLE: [(header::HeaderName, &str); 1] = [(
     header::CACHE_CONTROL,
@@ -20,15 +20,14 @@ pub(super) const IMMUTABLE: [(header::HeaderName, &str); 1] = [(
 /// tag identifies a file, so one date serves for all, on every aggregator.
 const LAST_MODIFIED: HeaderValue = HeaderValue::from_static("Sat, 01 Jan 2000 00:00:00 GMT");
 
-/// Serves a whole file, or its first satisfiable range. The bytes are shared, not copied.
+/// Serves a whole file, or its first satisfiable range. The bytes are shared, not copied. `load` may
+/// return only the range of [`find_requested_range`].
 pub(super) async fn serve_file(
     digest: impl Display,
-    load: impl Future<Output = RequestResult<Bytes>>,
+    load: impl Future<Output = RequestResult<impl Into<FilePart>>>,
     headers: &HeaderMap,
 ) -> RequestResult<Response> {
-    let etag: ETag = format!("\"{digest}\"")
-        .parse()
-        .expect("quoted hexadecimal is an entity tag");
+    let etag = build_etag(&digest);
     let mut reply_headers = HeaderMap::new();
     reply_headers.typed_insert(etag.clone());
     reply_headers.insert(header::LAST_MODIFIED, LAST_MODIFIED);
@@ -39,12 +38,13 @@ pub(super) async fn serve_file(
     {
         return Ok((StatusCode::NOT_MODIFIED, reply_headers, IMMUTABLE).into_response());
     }
-    let bytes = load.await?;
-    let size = bytes.len() as u64;
-    let is_modified = (headers.typed_get::<IfRange>())
-        .is_some_and(|condition| condition.is_modified(Some(&etag), None));
-    let range = headers.typed_get().filter(|_| !is_modified);
-    let Some(range) = range.and_then(|range| select_range(&range, size)) else {
+    let FilePart {
+        file_size,
+        offset,
+        bytes,
+    } = load.await?.into();
+    let size = file_size as u64;
+    let Some(range) = find_requested_range(digest, headers, file_size) else {
         return Ok((reply_headers, IMMUTABLE, bytes).into_response());
     };
     if range.is_empty() {
@@ -56,9 +56,30 @@ pub(super) async fn serve_file(
         let error = RequestError::new(ErrorCode::RangeNotSatisfiable, detail);
         return Ok((reply_headers, error).into_response());
     }
-    let part = bytes.slice(range.start as usize..range.end as usize);
+    let part = bytes.slice(range.start - offset..range.end - offset);
+    let range = range.start as u64..range.end as u64;
     reply_headers.typed_insert(ContentRange::bytes(range, size).expect("the range has an end"));
     Ok((StatusCode::PARTIAL_CONTENT, reply_headers, IMMUTABLE, part).into_response())
+}
+
+/// Returns the range to serve of a file of `file_size` bytes, or `None` for all of it. It is empty if
+/// the request cannot be satisfied.
+pub(super) fn find_requested_range(
+    digest: impl Display,
+    headers: &HeaderMap,
+    file_size: usize,
+) -> Option<ops::Range<usize>> {
+    let is_modified = (headers.typed_get::<IfRange>())
+        .is_some_and(|condition| condition.is_modified(Some(&build_etag(digest)), None));
+    let range = select_range(
+        &headers.typed_get().filter(|_| !is_modified)?,
+        file_size as u64,
+    )?;
+    Some(range.start as usize..range.end as usize)
+}
+
+fn build_etag(digest: impl Display) -> ETag {
+    (format!("\"{digest}\"").parse()).expect("quoted hexadecimal is an entity tag")
 }
 
 /// Returns the first valid range that starts within `size`, or else an empty one if any is valid.

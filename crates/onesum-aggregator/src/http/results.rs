@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -14,7 +14,7 @@ use onesum_protocol::api::MAX_WAIT_MS;
 use onesum_transport::ConnectionHandle;
 use serde::Deserialize;
 
-use super::files::{IMMUTABLE, serve_file};
+use super::files::{IMMUTABLE, find_requested_range, serve_file};
 use super::reply::{DevicePath, RoundPath, reject_request};
 use crate::request_error::RequestResult;
 use crate::results::Downloads;
@@ -57,7 +57,17 @@ async fn get_sum(
     headers: HeaderMap,
 ) -> RequestResult<Response> {
     let file = downloads.find_sum(round).await?;
-    let load = downloads.load_file(&file, connection.as_deref());
+    let connection = connection.as_deref();
+    if !headers.contains_key(header::RANGE) {
+        return serve_file(
+            file.digest,
+            downloads.load_file(&file, connection),
+            &headers,
+        )
+        .await;
+    }
+    let select_range = |file_size| find_requested_range(file.digest, &headers, file_size);
+    let load = downloads.load_sum_range(&file, select_range, connection);
     serve_file(file.digest, load, &headers).await
 }
 

@@ -7,17 +7,16 @@ use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use onesum_crypto::Layout;
 use onesum_protocol::api::{
-    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, RECEIPT_KEYS_HEADER,
-    decode_base64, format_key_prefix,
+    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, Problem,
+    RECEIPT_KEYS_HEADER, decode_base64, format_key_prefix,
 };
-use onesum_protocol::{DeviceId, Document, Entry, ModelDigest, PublicKey};
+use onesum_protocol::{DeviceId, Document, Entry, EntryError, ModelDigest, PublicKey};
 use onesum_transport::BodyReader;
 
 use super::epochs::check_last_receipt;
 use super::reply::{DevicePath, NO_STORE, reject_request};
-use crate::ingest::Submissions;
+use crate::ingest::{RequestExtent, Submissions};
 use crate::recovery::ReceiptChecker;
 use crate::request_error::{RequestError, RequestResult};
 
@@ -57,9 +56,9 @@ async fn put_update(
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
     check_receipt_key(&headers, submissions.receipts.receipt_key.public_key())?;
-    let offset = parse_offset(&headers, submissions.staging.layout())?;
+    let extent = parse_extent(&headers)?;
     check_last_receipt(&receipt_checker, &headers).await?;
-    let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, offset, body);
+    let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, extent, body);
     Ok(receipt.await?.to_bytes())
 }
 
@@ -85,6 +84,7 @@ fn parse_entry(headers: &HeaderMap, device_id: DeviceId) -> RequestResult<Option
         .map(decode_base64::<Entry>)
         .transpose();
     match entry.map_err(|error| RequestError::new(ErrorCode::InvalidEntry, error))? {
+        Some(entry) if entry.is_legacy() => Err(Problem::from(EntryError::OtherVersion).into()),
         Some(entry) if entry.device_id() != device_id => Err(reject_request(format!(
             "the path names device {device_id}, but the entry is of device {}",
             entry.device_id()
@@ -105,36 +105,21 @@ fn parse_model(headers: &HeaderMap) -> RequestResult<ModelDigest> {
     })
 }
 
-/// Returns the upload's offset, if `Content-Length` is exactly the rest of the body. Nothing is read after that
-/// length of a chunked body, which a proxy may have made of the upload.
-fn parse_offset(headers: &HeaderMap, layout: &Layout) -> RequestResult<usize> {
-    let upload_size = layout.upload_size();
+/// A proxy may have made a chunked body of the upload.
+fn parse_extent(headers: &HeaderMap) -> RequestResult<RequestExtent> {
     let parse_size = |name: &str| {
-        headers.get(name).map(|value| {
-            value
-                .to_str()
-                .ok()
-                .and_then(|text| text.parse::<usize>().ok())
-        })
+        let value = headers.get(name)?;
+        Some(value.to_str().ok().and_then(|text| text.parse().ok()))
     };
-    let offset = parse_size(OFFSET_HEADER)
-        .unwrap_or(Some(0))
-        .filter(|&offset| offset < upload_size)
-        .ok_or_else(|| {
-            reject_request(format!(
-                "the {OFFSET_HEADER} header is not an integer below {upload_size}"
-            ))
-        })?;
-    let expected_length = upload_size - offset;
-    match parse_size(header::CONTENT_LENGTH.as_str()).flatten() {
-        Some(length) if length == expected_length => Ok(offset),
-        None if headers.contains_key(header::TRANSFER_ENCODING) => Ok(offset),
-        length => {
-            let length = length.map_or_else(|| "missing".into(), |length| length.to_string());
-            Err(RequestError::new(
-                ErrorCode::WrongLength,
-                format!("Content-Length is {length}; expected {expected_length}"),
-            ))
-        }
+    let offset = (parse_size(OFFSET_HEADER).unwrap_or(Some(0))).ok_or_else(|| {
+        reject_request(format!(
+            "the {OFFSET_HEADER} header is not a non-negative integer"
+        ))
+    })?;
+    let length = parse_size(header::CONTENT_LENGTH.as_str()).flatten();
+    if length.is_none() && !headers.contains_key(header::TRANSFER_ENCODING) {
+        let detail = "Content-Length is missing, and the body is not chunked";
+        return Err(RequestError::new(ErrorCode::WrongLength, detail));
     }
+    Ok(RequestExtent { offset, length })
 }

@@ -1,4 +1,4 @@
-//! Takes uploads in: admission, staging, validation, and the calls of a submitting device.
+//! Takes uploads in: admission, staging, validation of their bodies, and the calls of a submitting device.
 
 mod admission;
 mod pending;
@@ -10,10 +10,10 @@ mod validation;
 pub(crate) use admission::MIN_WINDOW_SIZE;
 pub(crate) use admission::{Admission, Load};
 pub(crate) use staging::Staging;
-pub(crate) use staging::compute_slot_size;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
 #[cfg(test)]
 pub(crate) use staging::{StagedBody, StagingError};
-pub(crate) use submission::Submissions;
+pub(crate) use staging::{compute_max_upload_size, compute_slot_size};
+pub(crate) use submission::{RequestExtent, Submissions};
 pub(crate) use validation::Validation;

@@ -1,10 +1,10 @@
 //! The complete uploads that await their verdict, by device. A retry waits for that verdict, and
-//! so costs no second body or query.
+//! so costs no second body or certification.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use onesum_protocol::{DeviceId, Entry, RoundNumber};
+use onesum_protocol::{DeviceId, Entry, Round, RoundNumber};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -16,6 +16,7 @@ pub(crate) struct PendingVerdicts(Mutex<HashMap<UploadKey, PendingVerdict>>);
 #[derive(Clone)]
 pub(crate) struct PendingVerdict {
     pub entry: Entry,
+    pub upload_size: usize,
     /// Cancelled when the upload has a verdict or can get none.
     pub ended: CancellationToken,
 }
@@ -29,10 +30,14 @@ pub(crate) struct PendingGuard {
 
 impl PendingVerdicts {
     /// Replaces any upload of the device that became complete concurrently.
-    pub fn register_upload(self: &Arc<Self>, round: RoundNumber, entry: Entry) -> PendingGuard {
-        let (key, ended) = ((round, entry.device_id()), CancellationToken::new());
+    pub fn register_upload(self: &Arc<Self>, round: &Round, entry: Entry) -> PendingGuard {
+        let (key, ended) = (
+            (round.number(), entry.device_id()),
+            CancellationToken::new(),
+        );
         let verdict = PendingVerdict {
             entry,
+            upload_size: round.upload_size(),
             ended: ended.clone(),
         };
         self.0.lock().insert(key, verdict);

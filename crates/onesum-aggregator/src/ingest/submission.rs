@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::api::{CurrentRound, ErrorCode, Problem, encode_base64};
-use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, RoundNumber, ValidEntry};
+use onesum_protocol::api::{CurrentRound, ErrorCode, OFFSET_HEADER, Problem, encode_base64};
+use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, Round, RoundNumber};
+use onesum_quorum::Quorum;
 use onesum_state::ledger::{LedgerView, Revocations};
 use onesum_transport::BodyReader;
 use prometheus::Histogram;
@@ -13,9 +14,9 @@ use tokio::time::{Instant, sleep_until};
 use super::admission::{Admission, WindowGuard};
 use super::pending::PendingVerdicts;
 use super::staging::{StagedBody, Staging, StagingError};
-use super::validation::{BodyError, ProofCheck, Validation};
+use super::validation::Validation;
 use crate::announcements::Announcements;
-use crate::commit::{BodyLost, CommitQueue, Membership, Pacing, Receipts};
+use crate::commit::{CommitQueue, Membership, Pacing, Receipts, UploadFailure};
 use crate::error::AggregatorError;
 use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
@@ -42,8 +43,34 @@ pub(crate) struct Submissions {
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
     pub pacing: Pacing,
+    pub quorum: Quorum,
     pub receipts: Receipts,
     pub receipt_seconds: Histogram,
+}
+
+/// The bytes of an upload that one request carries.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestExtent {
+    pub offset: usize,
+    /// `None` for a chunked request, of which nothing is read past the end of the upload.
+    pub length: Option<usize>,
+}
+
+impl RequestExtent {
+    /// Requires it to be exactly the rest of an upload of `upload_size` bytes.
+    fn check_size(self, upload_size: usize) -> RequestResult<()> {
+        if self.offset >= upload_size {
+            let detail = format!("the {OFFSET_HEADER} header is not below {upload_size}");
+            return Err(RequestError::new(ErrorCode::BadRequest, detail));
+        }
+        match (self.length, upload_size - self.offset) {
+            (Some(length), expected_length) if length != expected_length => {
+                let detail = format!("Content-Length is {length}; expected {expected_length}");
+                Err(RequestError::new(ErrorCode::WrongLength, detail))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Submissions {
@@ -96,20 +123,20 @@ impl Submissions {
     ) -> usize {
         match self.pending_verdicts.find_upload(round, device_id) {
             Some(pending) if entry.is_none_or(|entry| *entry == pending.entry) => {
-                self.staging.upload_size() - 1
+                pending.upload_size - 1
             }
             _ => self.staging.count_received_bytes(round, device_id, entry),
         }
     }
 
-    /// Takes the body of `entry` from byte `offset`, and returns its receipt. Everything that can be
+    /// Takes the rest of the upload of `entry`, and returns its receipt. Everything that can be
     /// refused without the body is refused before `body` is read.
     pub async fn submit_update(
         &self,
         round: RoundNumber,
         entry: &Entry,
         model: ModelDigest,
-        offset: usize,
+        extent: RequestExtent,
         body: BodyReader<'_>,
     ) -> RequestResult<Receipt> {
         self.readiness.check_started()?;
@@ -156,6 +183,7 @@ impl Submissions {
             }
         }
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
+        extent.check_size(announced.round.upload_size())?;
         // This precedes the entry's signatures, which would be most of the cost of a refusal.
         let arrival = (self.check_member_memory(round))
             .and_then(|()| self.check_admission(round, entry.device_id()));
@@ -165,7 +193,7 @@ impl Submissions {
         }
         let arrival = arrival?;
         let round_with_model = announced.round.clone().with_model(model);
-        let valid_entry = (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
+        (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
         if let Some(receipt) = self.check_revocation(round, entry, budget).await? {
             return Ok(receipt);
         }
@@ -176,9 +204,8 @@ impl Submissions {
             return Err(RequestError::new(ErrorCode::Unavailable, detail));
         }
 
-        let mut check = self.validation.start_check(&announced.round, valid_entry);
         let upload = match self
-            .stage_body(round, entry, offset, body, &mut check)
+            .stage_body(&round_with_model, entry, extent.offset, body)
             .await
             .inspect_err(|error| {
                 if !matches!(error, StagingError::WrongOffset { .. }) {
@@ -207,7 +234,7 @@ impl Submissions {
         self.readiness
             .apply_budget(
                 budget,
-                self.validate_and_commit(round, &valid_entry, upload, check),
+                self.validate_and_commit(round_with_model, *entry, upload),
             )
             .await??;
         let Some(receipt) = self.find_receipt(round, entry, budget).await? else {
@@ -233,44 +260,39 @@ impl Submissions {
     /// The future resolves when the upload has a verdict or can get none. Dropping it cancels nothing.
     fn validate_and_commit(
         &self,
-        round: RoundNumber,
-        entry: &ValidEntry,
+        round: Round,
+        entry: Entry,
         body: StagedBody,
-        check: ProofCheck,
-    ) -> impl Future<Output = Result<(), BodyError>> + use<> {
-        let (pending, done) = self.commit_queue.register_upload(round, entry);
-        let guard = self.pending_verdicts.register_upload(round, *entry.entry());
+    ) -> impl Future<Output = Result<(), UploadFailure>> + use<> {
+        let (pending, done) = self.commit_queue.register_upload(round.number(), entry);
+        let guard = self.pending_verdicts.register_upload(&round, entry);
         let commit_interval = self.pacing.compute_interval(self.count_nodes());
         let window_guard = self.admission.track_verdict(commit_interval);
+        let min_duration = self.quorum.estimate_round_trip() + self.pacing.batching_interval;
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
-        let losses = Arc::clone(&self.losses);
-        let validation = Arc::clone(&self.validation);
-        let (admission, device_id) = (Arc::clone(&self.admission), entry.entry().device_id());
+        let (losses, validation) = (Arc::clone(&self.losses), Arc::clone(&self.validation));
+        let admission = Arc::clone(&self.admission);
         let task = tokio::spawn(async move {
-            let result = async {
-                tokio::select! {
-                    biased;
-                    verdict = check.finish(body) => {
-                        let view_age = view.head().map(|head| head.read_at.elapsed());
-                        admission.record_view_age(view_age.unwrap_or_default());
-                        window_guard.record_validation(validation.estimate_min_duration());
-                        queue.push(pending, verdict?);
-                    }
-                    _ = view.wait_for(|head| head.open_round() > round) => {
-                        window_guard.abandon_upload();
-                        pending.reply.settle();
-                    }
-                }
-                Ok(done.await?)
-            };
-            let result = result.await.inspect_err(|error| match error {
-                BodyError::Damaged => admission.record_failed_upload(round, device_id),
-                BodyError::Lost(_) => losses.record_loss(),
+            match validation.validate_upload(&round, entry, body).await {
+                Ok(Ok(upload)) => queue.push_validated(pending, upload).await,
+                Ok(Err(reason)) => queue.push_refused(pending, reason),
+                Err(failure) => pending.reply.fail(failure),
+            }
+            if view.is_round_open(round.number()) {
+                let view_age = view.head().map(|head| head.read_at.elapsed());
+                admission.record_view_age(view_age.unwrap_or_default());
+                window_guard.record_validation(min_duration);
+            } else {
+                window_guard.abandon_upload();
+            }
+            let result = done.await.inspect_err(|failure| match failure {
+                UploadFailure::Lost => losses.record_loss(),
+                _ => admission.record_failed_upload(round.number(), entry.device_id()),
             });
             drop((guard, window_guard));
             result
         });
-        async { task.await.unwrap_or(Err(BodyLost.into())) }
+        async { task.await.unwrap_or(Err(UploadFailure::Lost)) }
     }
 
     /// A device that holds a slot was admitted before.
@@ -395,17 +417,13 @@ impl Submissions {
 
     async fn stage_body(
         &self,
-        round: RoundNumber,
+        round: &Round,
         entry: &Entry,
         offset: usize,
         body: BodyReader<'_>,
-        check: &mut ProofCheck,
     ) -> Result<StagedBody, StagingError> {
         let writer = self.staging.open_writer(round, entry, offset).await?;
-        check.adopt_query(writer.share_query());
-        writer
-            .receive(body, |header| check.start_query(header))
-            .await
+        writer.receive(body).await
     }
 
     /// Returns the receipt of `entry`, `None` if it may still get one, or the reason it cannot.
@@ -460,12 +478,15 @@ fn resolve_membership(
     Err(RequestError::new(code, format!("round {round} {state}")))
 }
 
-impl From<BodyError> for RequestError {
-    fn from(error: BodyError) -> Self {
-        match error {
-            BodyError::Damaged => Self::new(ErrorCode::WrongDigest, error),
-            BodyError::Lost(_) => Self::new(ErrorCode::Unavailable, error),
-        }
+impl From<UploadFailure> for RequestError {
+    fn from(failure: UploadFailure) -> Self {
+        let code = match failure {
+            UploadFailure::Damaged => ErrorCode::WrongDigest,
+            UploadFailure::Envelopes => ErrorCode::StaleRoundKeys,
+            UploadFailure::Entry => ErrorCode::InvalidEntry,
+            UploadFailure::Lost | UploadFailure::Undecided => ErrorCode::Unavailable,
+        };
+        Self::new(code, failure)
     }
 }
 

@@ -10,8 +10,7 @@ use bytes::Bytes;
 use moka::future::{Cache, CacheBuilder};
 use moka::policy::EvictionPolicy;
 use onesum_protocol::{
-    Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Statement, Task,
-    VerifiedOutcome,
+    Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Task, VerifiedOutcome,
 };
 use onesum_quorum::SharedMembers;
 use onesum_runtime::run_blocking;
@@ -19,7 +18,7 @@ use onesum_state::blobs::{
     RESULTS, build_outcome_directory, build_result_name, build_round_directory,
 };
 use onesum_state::certificates::find_latest_certificate;
-use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::ledger::{Head, LedgerTrust, LedgerView};
 use onesum_storage::{BlobError, BlobName, BlobStore};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -41,7 +40,7 @@ pub(crate) const MAX_DECODED_LIST_COUNT: u64 = RECENT_ROUND_COUNT + 1 + CACHED_O
 
 pub(crate) struct Archive {
     blobs: BlobStore,
-    task: Task,
+    trust: LedgerTrust,
     view: Arc<LedgerView>,
     lifecycle: Arc<Lifecycle>,
     outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
@@ -61,9 +60,18 @@ pub(crate) struct Archive {
 type OldFileSlot = Arc<parking_lot::Mutex<Option<Bytes>>>;
 
 /// A file that returns its permit when the cache and the last download have dropped it.
-struct OldFile {
+pub(super) struct OldFile {
     bytes: Bytes,
     _permit: OwnedSemaphorePermit,
+}
+
+impl OldFile {
+    pub fn hold_permit(bytes: Bytes, permit: OwnedSemaphorePermit) -> Bytes {
+        Bytes::from_owner(Self {
+            bytes,
+            _permit: permit,
+        })
+    }
 }
 
 impl AsRef<[u8]> for OldFile {
@@ -76,14 +84,14 @@ impl Archive {
     /// At most `old_file_count` files of old rounds are in memory, half of them in the cache.
     pub fn new(
         blobs: BlobStore,
-        task: Task,
+        trust: LedgerTrust,
         view: Arc<LedgerView>,
         lifecycle: Arc<Lifecycle>,
         old_file_count: u64,
     ) -> Self {
         Self {
             blobs,
-            task,
+            trust,
             view,
             lifecycle,
             outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
@@ -146,7 +154,7 @@ impl Archive {
                 Ok(content) => Certificate::<Outcome>::from_bytes(&content).map_err(Into::into),
             };
             match certificate {
-                Ok(one) if one.statement.belongs_to(&self.task) => return Ok(Some(one)),
+                Ok(one) if one.verify(&self.trust.get().task).is_ok() => return Ok(Some(one)),
                 Ok(_) => {}
                 // A loss is final, so it must not replace the error of a store that may return.
                 Err(error @ AggregatorError::OutcomeLost(_)) => result = result.and(Err(error)),
@@ -165,11 +173,12 @@ impl Archive {
         if let Some(certificate) = self.select_certificate(round, listing.names).await? {
             return Ok(certificate);
         }
-        Err(match self.task.find_gap(round) {
+        let trust = self.trust.get();
+        Err(match trust.task.find_gap(round) {
             // A store that did not answer may have the only copy.
             _ if !listing.is_complete => AggregatorError::OutcomeMissing(round),
             Some(epoch) if !self.has_later_certificate(round).await? => {
-                let first_round = epoch.parameters.first_round;
+                let first_round = epoch.first_round;
                 AggregatorError::RoundInGap { round, first_round }
             }
             _ => AggregatorError::OutcomeLost(round),
@@ -179,9 +188,9 @@ impl Archive {
     /// Whether a later round of the epoch of `round` has a certificate, so that `round` had one too. A
     /// gap can begin too early, since a recovery does not read the stores.
     async fn has_later_certificate(&self, round: RoundNumber) -> Result<bool> {
-        let latest = find_latest_certificate(&self.blobs, &self.task, round.next()).await?;
-        let task_digest = self.task.for_round(round).digest();
-        Ok(latest.is_some_and(|latest| latest.statement.task_digest() == task_digest))
+        let task = &self.trust.get().task;
+        let latest = find_latest_certificate(&self.blobs, task, round.next()).await?;
+        Ok(latest.is_some_and(|latest| is_same_epoch(task, round, latest.statement.round())))
     }
 
     /// Returns the outcome of a round before the pending round of `head`.
@@ -197,7 +206,7 @@ impl Archive {
             };
             Ok(Arc::new(VerifiedOutcome::new(
                 certificate,
-                &self.task,
+                &self.trust.get().task,
                 round,
             )?))
         };
@@ -232,10 +241,7 @@ impl Archive {
             let permit = Arc::clone(&self.old_file_permits)
                 .try_acquire_owned()
                 .map_err(|_| AggregatorError::TooManyOldDownloads)?;
-            let bytes = Bytes::from_owner(OldFile {
-                bytes: read_file().await?,
-                _permit: permit,
-            });
+            let bytes = OldFile::hold_permit(read_file().await?, permit);
             Ok(OldFileSlot::new(Some(bytes).into()))
         };
         // A hit can run the pending eviction of its own file. A file that was just loaded is evicted
@@ -266,12 +272,11 @@ impl Archive {
     /// that boundary, and `head` counts no round in a gap.
     async fn has_expired_in_gap(&self, head: &Head, round: RoundNumber) -> Result<bool> {
         let expiry_round = round.advance_by(head.map.value.task.retained_rounds);
-        if self.task.find_gap(expiry_round).is_none() {
+        let task = &head.trust.task;
+        if task.find_gap(expiry_round).is_none() || !is_same_epoch(task, round, expiry_round) {
             return Ok(false);
         }
-        let task_digest = self.task.for_round(round).digest();
-        let certificate = self.find_certificate(expiry_round).await?;
-        Ok(certificate.is_some_and(|one| one.statement.task_digest() == task_digest))
+        Ok(self.find_certificate(expiry_round).await?.is_some())
     }
 
     /// Keeps the members of a closed round's log. Otherwise every node would read the whole list from
@@ -325,12 +330,16 @@ impl Archive {
     }
 }
 
+fn is_same_epoch(task: &Task, round: RoundNumber, other_round: RoundNumber) -> bool {
+    task.for_round(round).epoch_digest() == task.for_round(other_round).epoch_digest()
+}
+
 pub(super) fn is_recent(head: &Head, round: RoundNumber) -> bool {
     round.advance_by(RECENT_ROUND_COUNT) >= head.pending_round()
 }
 
 /// The newest round is the most requested, so the default frequency-based admission is wrong here.
-fn configure_cache<K, V>(capacity: u64) -> CacheBuilder<K, V, Cache<K, V>>
+pub(super) fn configure_cache<K, V>(capacity: u64) -> CacheBuilder<K, V, Cache<K, V>>
 where
     K: Hash + Eq + Send + Sync + 'static,
     V: Clone + Send + Sync + 'static,

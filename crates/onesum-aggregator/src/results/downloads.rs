@@ -1,5 +1,6 @@
 //! A verifying device's calls.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::archive::{Archive, is_recent};
 use super::pins::DownloadPins;
+use super::rows::{FilePart, RowReader};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -56,6 +58,7 @@ pub(crate) struct Downloads {
     pub ledger_checks: Arc<LedgerChecks>,
     pub archive: Arc<Archive>,
     pub lifecycle: Arc<Lifecycle>,
+    pub rows: RowReader,
     pub pins: DownloadPins,
     pub detached_reads: DetachedReads,
 }
@@ -113,6 +116,24 @@ impl Downloads {
         let finished = self.load_retained_round(round).await?;
         let digest = finished.verified.outcome().list_digest;
         Ok(ResultFile { digest, finished })
+    }
+
+    /// Like [`Self::load_file`], but of a sum only the range that `select_range` returns for its size is
+    /// needed. A recent sum is in memory, and any range of it is free.
+    pub async fn load_sum_range(
+        &self,
+        file: &ResultFile,
+        select_range: impl FnOnce(usize) -> Option<Range<usize>>,
+        connection: Option<&ConnectionHandle>,
+    ) -> RequestResult<FilePart> {
+        let FinishedRound { head, verified } = &file.finished;
+        if !is_recent(head, verified.outcome().round())
+            && let Some(part) =
+                apply_storage_timeout(self.rows.read_part(verified, select_range)).await?
+        {
+            return Ok(part);
+        }
+        Ok(self.load_file(file, connection).await?.into())
     }
 
     /// Reads `file` for a download on `connection`.

@@ -211,6 +211,11 @@ impl RoundLog {
         (self.state.lock()).has_verdict(&self.members.read(), device_id)
     }
 
+    /// Whether the device has a verdict, or can get none because the round is full.
+    pub fn is_settled(&self, device_id: DeviceId) -> bool {
+        self.count_free_slots() == 0 || self.has_verdict(device_id)
+    }
+
     /// Whether a batch of `entries` would be accepted as the next record of this copy.
     pub fn can_accept(&self, entries: &[Entry]) -> bool {
         let (state, members) = (self.state.lock(), self.members.read());
@@ -232,11 +237,14 @@ impl RoundLog {
         self.state.lock().commits.clone()
     }
 
-    /// Returns the record that added the member at `member_index`.
-    pub fn find_commit(&self, member_index: u32) -> Option<AcceptedCommit> {
+    /// Lists the records that added any member at `member_indexes`, in log order.
+    pub fn find_commits(&self, member_indexes: &Range<u32>) -> Vec<AcceptedCommit> {
         let commits = &self.state.lock().commits;
-        let index = commits.partition_point(|commit| commit.member_indexes.end <= member_index);
-        commits.get(index).cloned()
+        let start = commits.partition_point(|one| one.member_indexes.end <= member_indexes.start);
+        (commits[start..].iter())
+            .take_while(|commit| commit.member_indexes.start < member_indexes.end)
+            .cloned()
+            .collect()
     }
 
     /// Returns why the device's upload was refused, and the least extent that excludes the device.

@@ -210,7 +210,10 @@ impl CheckpointStore {
 
     /// Returns the names of [`Self::list`] whose listed copies, on stores that work and are not
     /// draining, would not satisfy a put. It takes one request for each store, however many blobs there are.
-    pub async fn list_underreplicated(&self, directory: &str) -> Result<Vec<BlobName>, BlobError> {
+    pub async fn list_underreplicated(
+        &self,
+        directory: &str,
+    ) -> Result<BTreeSet<BlobName>, BlobError> {
         let (mut copies, stores) = (self.list_copies(directory).await?, self.0.get_list()?);
         copies.retain(|_, holders| {
             holders.retain(|client| !client.is_failing() && !stores.is_draining(client));

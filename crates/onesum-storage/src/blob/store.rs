@@ -4,6 +4,7 @@
 //! spans two. A get returns only content that matches its digest.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use super::backend::DirectoryVolume;
 use super::fan_out::{FanOut, read_intact_copy};
 use super::hedge::MAX_HEDGE_DELAY;
 use super::name::{is_internal_blob, name_content, parse_list_directory, validate_directory};
+use super::store_client::StoreClient;
 use super::{Backend, BlobError, BlobName, StoreSet};
 use crate::{ClusterMap, Volume};
 
@@ -124,12 +126,31 @@ impl BlobStore {
     ///
     /// Fails with [`BlobError::NotFound`] only if every backend answered that it has no intact copy.
     pub async fn get(&self, name: &BlobName) -> Result<Bytes, BlobError> {
+        let hedge_delay = self.stores.hedge_delay().get_delay();
+        read_intact_copy(self.list_sources(name)?, name, hedge_delay).await
+    }
+
+    /// Returns the bytes of `name` in `range`. No digest covers them, so the caller must check them.
+    pub async fn get_range(
+        &self,
+        name: &BlobName,
+        range: Range<usize>,
+    ) -> Result<Bytes, BlobError> {
+        let hedge_delay = self.stores.hedge_delay().get_delay();
+        let mut reads = FanOut::new(self.list_sources(name)?, hedge_delay, |client| {
+            client.get_range(name.clone(), range.clone())
+        });
+        reads.wait_for_copy(name).await
+    }
+
+    /// Orders the archive for a read of `name`.
+    fn list_sources(&self, name: &BlobName) -> Result<Vec<Arc<StoreClient>>, BlobError> {
         validate_directory(&name.directory)?;
         let mut sources = self.stores.get_list()?.archive.clone();
         let first_index = self.reader_index % sources.len();
         sources.rotate_left(first_index);
         self.stores.sort_for_reading(&mut sources);
-        read_intact_copy(sources, name, self.stores.hedge_delay().get_delay()).await
+        Ok(sources)
     }
 
     /// Returns the sorted names in `directory` and below it; `""` is the root.

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use onesum_protocol::REPLICA_COUNT;
 use tokio::time::Instant;
 
 use super::outage::{MAX_VALIDATION_GAP, OutageTimer};
@@ -12,8 +11,8 @@ use super::target::Target;
 
 /// A node with fewer uploads refuses none, unless even those queue at the replicas.
 pub(crate) const MIN_WINDOW_SIZE: usize = 16;
-/// The minimum in that case. It still gives each replica a query.
-const MIN_QUEUED_WINDOW_SIZE: usize = REPLICA_COUNT;
+/// The minimum in that case. A smaller batch would waste a quarter of the replicas' time.
+const MIN_QUEUED_WINDOW_SIZE: usize = 4;
 /// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
 const INITIAL_CAPACITY: usize = 300;
 const INITIAL_CAPACITY_BYTES: usize = 1 << 30;

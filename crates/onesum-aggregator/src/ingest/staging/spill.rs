@@ -1,18 +1,26 @@
 //! One nameless scratch file of fixed-size chunks. It vanishes with the process.
 //!
 //! A chunk whose write has failed is not used again until [`SpillFile::retry_failed_chunks`] has written it.
+//!
+//! Invariant: a read returns the bytes that were written, or fails. Nothing later would notice a body
+//! that changed after its validation, and its round would abort.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use crc_fast::crc32_iscsi;
 use onesum_fs::{Mount, read_mount};
 use parking_lot::Mutex;
 
 /// The unit of allocation, hashing and addition. A chunk of the sum and one of a body fit in L2.
 pub(crate) const CHUNK_SIZE: usize = 256 << 10;
+
+/// The bytes under one checksum. A read covers whole blocks.
+const BLOCK_SIZE: usize = 4 << 10;
 
 /// The disk is hung once calls have been pending this long, and none has returned.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,9 +35,15 @@ pub(super) struct SpillFile {
     calls: Mutex<(usize, Instant)>,
 }
 
+/// A chunk in the file.
+pub(super) struct SpilledChunk {
+    index: SpillIndex,
+    checksums: Box<[u32]>,
+}
+
 /// The index of a chunk in the file.
 #[derive(Clone, Copy)]
-pub(super) struct SpillIndex(usize);
+struct SpillIndex(usize);
 
 #[derive(Default)]
 struct Allocation {
@@ -54,23 +68,51 @@ impl SpillFile {
     }
 
     /// Writes one chunk. This blocks.
-    pub fn write_chunk(&self, chunk: &[u8]) -> io::Result<SpillIndex> {
+    pub fn write_chunk(&self, chunk: &[u8]) -> io::Result<SpilledChunk> {
         let index = self.allocate();
         self.track_call(|| self.file.write_all_at(chunk, index.to_offset()))
             .inspect_err(|error| self.record_failure(index, error))?;
-        Ok(index)
+        let checksums = chunk.chunks(BLOCK_SIZE).map(crc32_iscsi).collect();
+        Ok(SpilledChunk { index, checksums })
     }
 
-    /// Reads from byte `offset` of one chunk. This blocks.
+    /// Appends the bytes of `chunk` in `range` to `output`. This blocks.
     pub fn read_chunk(
         &self,
-        index: SpillIndex,
-        offset: usize,
-        output: &mut [u8],
+        chunk: &SpilledChunk,
+        range: Range<usize>,
+        output: &mut Vec<u8>,
     ) -> io::Result<()> {
-        self.track_call(|| (self.file).read_exact_at(output, index.to_offset() + offset as u64))
-            // The body still owns `index`, so another chunk shows when the disk works again.
-            .inspect_err(|error| self.record_failure(self.allocate(), error))
+        let (start, length) = (range.start / BLOCK_SIZE * BLOCK_SIZE, output.len());
+        output.resize(length + range.end.next_multiple_of(BLOCK_SIZE) - start, 0);
+        let blocks = &mut output[length..];
+        let read_blocks = || {
+            (self.file).read_exact_at(blocks, chunk.index.to_offset() + start as u64)?;
+            let mut pairs = (blocks.chunks(BLOCK_SIZE)).zip(&chunk.checksums[start / BLOCK_SIZE..]);
+            match pairs.all(|(block, checksum)| crc32_iscsi(block) == *checksum) {
+                true => Ok(()),
+                false => Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "a block of the spill file does not match its checksum",
+                )),
+            }
+        };
+        self.track_call(read_blocks)
+            // The body still owns `chunk`, so another chunk shows when the disk works again.
+            .inspect_err(|error| self.record_failure(self.allocate(), error))?;
+        output.drain(length..length + range.start - start);
+        output.truncate(length + range.len());
+        Ok(())
+    }
+
+    /// Changes one byte of every chunk, like a faulty disk.
+    #[cfg(test)]
+    pub fn corrupt_chunks(&self) {
+        for index in 0..self.allocation.lock().chunk_count {
+            let (mut byte, offset) = ([0], SpillIndex(index + 1).to_offset() - 1);
+            self.file.read_exact_at(&mut byte, offset).unwrap();
+            self.file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+        }
     }
 
     /// Repeats the failed writes, and frees their chunks once all are on the disk. This blocks.
@@ -114,8 +156,8 @@ impl SpillFile {
         })
     }
 
-    pub fn free(&self, index: SpillIndex) {
-        self.allocation.lock().free_indexes.push(index);
+    pub fn free(&self, chunk: SpilledChunk) {
+        self.allocation.lock().free_indexes.push(chunk.index);
     }
 
     pub fn count_used_chunks(&self) -> usize {

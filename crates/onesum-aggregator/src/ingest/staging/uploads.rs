@@ -6,12 +6,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use onesum_crypto::Layout;
-use onesum_protocol::{DeviceId, Entry, RoundNumber};
+use onesum_protocol::{DeviceId, Entry, Round, RoundNumber, Task};
 use onesum_state::ledger::LedgerView;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::body::PartialBody;
 use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
 use super::pool::{ChunkPool, Slot, Usage};
@@ -40,7 +40,6 @@ const SPARE_FREE_DIVISOR: usize = 4;
 
 pub(crate) struct Staging {
     pub(super) pool: Arc<ChunkPool>,
-    layout: Layout,
     /// It follows the cluster map, and is set before the first upload.
     round_duration: Mutex<Duration>,
     devices: Mutex<HashMap<UploadKey, DeviceState>>,
@@ -57,24 +56,15 @@ enum DeviceState {
 }
 
 impl Staging {
-    pub fn new(config: &StagingConfig, memory_bytes: u64, layout: &Layout) -> Result<Self> {
-        let pool = Arc::new(ChunkPool::new(config, memory_bytes, layout)?);
+    pub fn new(config: &StagingConfig, memory_bytes: u64, task: &Task) -> Result<Self> {
+        let pool = Arc::new(ChunkPool::new(config, memory_bytes, task)?);
         Ok(Self {
             pool,
-            layout: *layout,
             round_duration: Mutex::default(),
             devices: Mutex::default(),
             waiting: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
-    }
-
-    pub fn layout(&self) -> &Layout {
-        &self.layout
-    }
-
-    pub fn upload_size(&self) -> usize {
-        self.pool.upload_size()
     }
 
     /// The most uploads that can be open or queued at once.
@@ -90,7 +80,7 @@ impl Staging {
     /// here, so its earlier request, if any, fails with [`StagingError::Superseded`].
     pub async fn open_writer(
         &self,
-        round: RoundNumber,
+        round: &Round,
         entry: &Entry,
         offset: usize,
     ) -> Result<UploadWriter, StagingError> {
@@ -177,19 +167,19 @@ impl Staging {
         });
     }
 
-    fn start_pace(&self) -> Pace {
+    fn start_pace(&self, round: &Round) -> Pace {
         let max_duration = *self.round_duration.lock() * MAX_UPLOAD_ROUND_COUNT;
-        Pace::new(self.upload_size() as f64 / max_duration.as_secs_f64())
+        Pace::new(round.upload_size() as f64 / max_duration.as_secs_f64())
     }
 
     /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
     pub(super) fn start_request(
         &self,
-        round: RoundNumber,
+        round: &Round,
         entry: &Entry,
         offset: usize,
     ) -> Result<UploadRequest, StagingError> {
-        let key = (round, entry.device_id());
+        let key = (round.number(), entry.device_id());
         let mut devices = self.devices.lock();
         let upload = match devices.get(&key) {
             Some(DeviceState::Uploading(upload))
@@ -208,7 +198,10 @@ impl Staging {
             Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
                 upload.replace_entry(*entry)
             }
-            _ => OpenUpload::new(*entry, self.acquire_slot(key)?, self.start_pace()),
+            _ => {
+                let body = PartialBody::new(self.acquire_slot(key)?, round.upload_size());
+                OpenUpload::new(*entry, body, self.start_pace(round))
+            }
         };
         let upload = Arc::new(upload);
         devices.insert(key, DeviceState::Uploading(Arc::clone(&upload)));

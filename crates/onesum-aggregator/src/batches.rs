@@ -1,0 +1,160 @@
+//! The certified batches of unfinished rounds, from which the replicas compute their sums.
+//!
+//! A replica keeps those sums only in memory, and a replacement has no round key of its predecessor.
+//! Invariant: the stores hold all that any replica needs to add every member again. That is each
+//! commit's batch file, and the envelopes that other replicas have forwarded.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use onesum_protocol::{Digest, Document, RoundNumber};
+use onesum_quorum::{BatchSource, Quorum, RoundMembers, SourceError, StoredBatch};
+use onesum_runtime::run_blocking;
+use onesum_state::blobs::{build_repair_directory, locate_batch_file};
+use onesum_state::ledger::{AcceptedCommit, LedgerView, ProcessId};
+use onesum_storage::{BlobError, CheckpointStore};
+
+use crate::error::Result;
+
+/// Batch files read at once.
+const CONCURRENT_READ_COUNT: usize = 8;
+
+/// The certified batches of one commit, in the order of their members.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchList(Vec<StoredBatch>);
+
+impl Document for BatchList {
+    const NAME: &'static str = "batch file";
+    const MAGIC: [u8; 4] = *b"1SBF";
+}
+
+pub(crate) fn encode_batch_file<'a>(batches: impl Iterator<Item = &'a StoredBatch>) -> Bytes {
+    BatchList(batches.cloned().collect()).to_bytes().into()
+}
+
+pub(crate) struct BatchStore {
+    pub store: CheckpointStore,
+    pub view: Arc<LedgerView>,
+}
+
+impl BatchStore {
+    async fn read_batch_file(
+        &self,
+        round: RoundNumber,
+        commit: AcceptedCommit,
+    ) -> Result<Vec<StoredBatch>, SourceError> {
+        let location = locate_batch_file(round, &commit);
+        let content = self.store.get(&location).await.map_err(describe_error)?;
+        let list = run_blocking(move || BatchList::from_bytes(&content)).await;
+        Ok(list.map_err(describe_error)?.0)
+    }
+}
+
+#[async_trait]
+impl BatchSource for BatchStore {
+    async fn list_rounds(&self) -> Result<Vec<RoundMembers>, SourceError> {
+        // An older view may lack members that were committed before a replica joined.
+        let head = self.view.refresh().await.map_err(describe_error)?;
+        let logs = self.view.list_logs_from(head.pending_round()).into_iter();
+        let rounds = logs.map(|log| RoundMembers {
+            round: log.round(),
+            members: Arc::clone(log.members()),
+        });
+        Ok(rounds.collect())
+    }
+
+    async fn load_batches(
+        &self,
+        round: RoundNumber,
+        members: Range<u32>,
+    ) -> Result<(u32, Vec<StoredBatch>), SourceError> {
+        let commits = (self.view.get_log(round).map_err(describe_error)?).find_commits(&members);
+        let first_index = (commits.first()).map_or(members.start, |one| one.member_indexes.start);
+        let reads = Vec::from_iter(
+            commits
+                .into_iter()
+                .map(|one| self.read_batch_file(round, one)),
+        );
+        let batches = stream::iter(reads).buffered(CONCURRENT_READ_COUNT);
+        Ok((first_index, batches.try_concat().await?))
+    }
+
+    async fn load_repair(
+        &self,
+        round: RoundNumber,
+        id: Digest,
+    ) -> Result<Option<Bytes>, SourceError> {
+        let directory = build_repair_directory(round, id);
+        let mut result = Ok(None);
+        for name in self.store.list(&directory).await.map_err(describe_error)? {
+            match self.store.get(&name.into()).await {
+                Ok(content) => return Ok(Some(content)),
+                Err(BlobError::NotFound(_)) => {}
+                Err(error) => result = Err(describe_error(error)),
+            }
+        }
+        result
+    }
+
+    async fn store_repair(
+        &self,
+        round: RoundNumber,
+        id: Digest,
+        repair: Bytes,
+    ) -> Result<(), SourceError> {
+        let directory = build_repair_directory(round, id);
+        let written = (self.store.put(&directory, repair).await).map_err(describe_error)?;
+        // A command changes the map before it lists the blobs, so either it or this sees the other's write.
+        self.view.refresh().await.map_err(describe_error)?;
+        match self.store.is_placement_current(&written) {
+            true => Ok(()),
+            false => Err(describe_error("the stores changed during the write")),
+        }
+    }
+}
+
+fn describe_error(error: impl ToString) -> SourceError {
+    SourceError(error.to_string())
+}
+
+/// Feeds the replicas while this node leads, so that only the last batches remain at the deadline.
+pub(crate) struct Feeder {
+    pub process: ProcessId,
+    pub quorum: Quorum,
+    pub batches: Arc<BatchStore>,
+    pub view: Arc<LedgerView>,
+}
+
+impl Feeder {
+    /// Never returns.
+    pub async fn run(self) -> Result<()> {
+        loop {
+            self.view
+                .wait_for(|head| head.is_led_by(self.process))
+                .await;
+            tokio::select! {
+                biased;
+                _ = self.view.wait_for(|head| !head.is_led_by(self.process)) => {}
+                never = self.quorum.run_feeder(&*self.batches) => match never {},
+                () = self.report_new_members() => {}
+            }
+        }
+    }
+
+    /// Never returns.
+    async fn report_new_members(&self) {
+        let mut reported = None;
+        loop {
+            let growth = self.view.wait_for_value(|head| {
+                let log = self.view.get_log(head.open_round()).ok()?;
+                Some((log.round(), log.count_members())).filter(|size| Some(*size) != reported)
+            });
+            reported = Some(growth.await);
+            self.quorum.wake_feeder();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Decides when a commit starts, and which of the queued decisions it appends.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use onesum_protocol::api::RefusalReason;
+use onesum_protocol::{DeviceId, Round};
+use onesum_state::ledger::{LedgerView, RoundLog};
+use tokio::time::{Instant, sleep_until};
+
+use super::pacing::Pacing;
+use super::queue::{CertifiedUploads, CommitQueue, Decision, QueuedUpload};
+use crate::announcements::Announcements;
+
+/// The verdicts on uploads of one round, at most one for each device.
+pub(super) struct Commit {
+    pub log: Arc<RoundLog>,
+    pub round: Round,
+    pub started_at: Instant,
+    pub certified: Vec<CertifiedUploads>,
+    pub refused: Vec<QueuedUpload<RefusalReason>>,
+}
+
+pub(super) struct Selector<'a> {
+    pub pacing: &'a Pacing,
+    pub view: &'a LedgerView,
+    pub announcements: &'a Announcements,
+    pub queue: &'a CommitQueue,
+}
+
+impl Commit {
+    /// Lists the certified uploads, in the order in which they become members.
+    pub fn list_uploads(&self) -> impl Iterator<Item = &QueuedUpload> {
+        (self.certified.iter()).flat_map(|certified| &certified.uploads)
+    }
+}
+
+impl Selector<'_> {
+    /// Waits until the next commit is due. It is not empty.
+    pub async fn wait_for_commit(&self, last_started_at: Instant) -> Commit {
+        loop {
+            self.wait_until_due(last_started_at).await;
+            let decisions = self.queue.take_decisions(self.pacing.get_batch_limit());
+            match self.select_decisions(decisions) {
+                Some(commit) if !(commit.certified.is_empty() && commit.refused.is_empty()) => {
+                    return commit;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn wait_until_due(&self, last_started_at: Instant) {
+        self.queue.wait_for_decided(1).await;
+        let node_count = self.view.head().map_or(0, |head| head.nodes.len());
+        tokio::select! {
+            biased;
+            () = self.queue.wait_for_flush_request() => {}
+            () = sleep_until(last_started_at + self.pacing.compute_interval(node_count)) => {}
+            () = self.queue.wait_for_decided(self.pacing.urgent_length) => {}
+        }
+    }
+
+    /// Answers the uploads that the log settles, and selects one per device up to `max_clients`. The
+    /// others return to the queue, since the log does not settle them until this commit is in it.
+    fn select_decisions(&self, decisions: Vec<Decision>) -> Option<Commit> {
+        let number = decisions.first()?.round();
+        let Some((log, round)) = super::find_open_round(self.view, self.announcements, number)
+        else {
+            for decision in decisions {
+                match decision {
+                    Decision::Certified(one) => {
+                        one.uploads.into_iter().for_each(QueuedUpload::settle)
+                    }
+                    Decision::Refused(upload) => upload.settle(),
+                }
+            }
+            return None;
+        };
+        let (mut certified, mut refused, mut deferred) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut device_ids, mut free_count) = (HashSet::<DeviceId>::new(), log.count_free_slots());
+        for decision in decisions {
+            match decision {
+                Decision::Refused(upload) if log.is_settled(upload.device_id()) => upload.settle(),
+                Decision::Refused(upload) if device_ids.insert(upload.device_id()) => {
+                    refused.push(upload);
+                }
+                Decision::Refused(_) => deferred.push(decision),
+                Decision::Certified(batch) => {
+                    let Some(batch) = self.keep_if_admissible(&log, batch) else {
+                        continue;
+                    };
+                    let list_ids = || batch.uploads.iter().map(QueuedUpload::device_id);
+                    if batch.uploads.len() <= free_count
+                        && !list_ids().any(|id| device_ids.contains(&id))
+                    {
+                        device_ids.extend(list_ids());
+                        free_count -= batch.uploads.len();
+                        certified.push(batch);
+                    } else {
+                        deferred.push(Decision::Certified(batch));
+                    }
+                }
+            }
+        }
+        self.queue.requeue_decisions(deferred);
+        Some(Commit {
+            log,
+            round,
+            started_at: Instant::now(),
+            certified,
+            refused,
+        })
+    }
+
+    /// Returns `batch` if `log` can take all of it. Otherwise its remaining uploads need a new certificate.
+    fn keep_if_admissible(
+        &self,
+        log: &RoundLog,
+        batch: CertifiedUploads,
+    ) -> Option<CertifiedUploads> {
+        let batch = (self.queue).remove_uploads(
+            batch,
+            |upload| log.is_settled(upload.device_id()),
+            QueuedUpload::settle,
+        )?;
+        if batch.uploads.len() <= log.count_free_slots() {
+            return Some(batch);
+        }
+        self.queue.requeue_uploads(batch.uploads);
+        None
+    }
+}
