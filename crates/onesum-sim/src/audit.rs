@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{Bundle, Client, ClientError};
-use onesum_crypto::Layout;
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{DeviceId, MemberList, RoundNumber, VerifiedOutcome};
+use onesum_protocol::{DeviceId, MemberList, RoundNumber, Task, VerifiedOutcome};
 
 use crate::discrepancy::{Discrepancy, compare_sums};
-use crate::phone::{Cohort, KnownDocument};
+use crate::phone::Cohort;
 use crate::plan::PhonePlan;
 use crate::population::derive_device_id;
 use crate::update::UpdateSource;
@@ -37,19 +36,15 @@ pub(crate) struct PlainSums {
 }
 
 impl PlainSums {
-    pub fn new(scenario: &Scenario, layout: Layout) -> Self {
+    pub fn new(scenario: &Scenario, task: &Task) -> Self {
         let seed = scenario.seed;
         Self {
             scenario: scenario.clone(),
-            updates: UpdateSource { layout, seed },
+            updates: UpdateSource::new(task, seed),
             phone_indexes: (0..scenario.phone_count)
                 .map(|index| (derive_device_id(seed, index), index))
                 .collect(),
         }
-    }
-
-    pub fn get_dimension(&self) -> usize {
-        self.updates.layout.dimension()
     }
 
     /// Returns `None` if the device is not a simulated one.
@@ -64,11 +59,10 @@ impl PlainSums {
         members: impl Iterator<Item = DeviceId>,
         sum: &[i64],
     ) -> Result<(), Discrepancy> {
-        let upload_size = self.updates.layout.upload_size();
         let find_update = |device_id| {
             let phone_index =
                 (self.find_phone_index(device_id)).ok_or(Discrepancy::UnknownMember(device_id))?;
-            Ok(PhonePlan::draw(&self.scenario, upload_size, round, phone_index).update_id)
+            Ok(PhonePlan::name_update(&self.scenario, round, phone_index))
         };
         let ids = members.map(find_update).collect::<Result<Vec<_>, _>>()?;
         compare_sums(sum, &self.updates.sum_updates(&ids))
@@ -78,14 +72,12 @@ impl PlainSums {
 /// Returns the update that the checker expects of the phone with `phone_index` in `round`.
 pub fn derive_update(
     scenario: &Scenario,
-    layout: Layout,
+    task: &Task,
     round: RoundNumber,
     phone_index: u32,
 ) -> Vec<i32> {
-    let plan = PhonePlan::draw(scenario, layout.upload_size(), round, phone_index);
-    let (seed, mut values) = (scenario.seed, vec![0; layout.dimension()]);
-    UpdateSource { layout, seed }.fill_update(plan.update_id, &mut values);
-    values
+    let id = PhonePlan::name_update(scenario, round, phone_index);
+    UpdateSource::new(task, scenario.seed).generate_update(id)
 }
 
 pub(crate) async fn audit_round(
@@ -109,9 +101,6 @@ fn audit_bundle(
     shard: Shard,
 ) -> Result<Audit, SimulationError> {
     let (fleet, round, mut files) = (&cohort.fleet, bundle.round, bundle.files);
-    if let Some(sum) = files.sum.clone() {
-        cohort.known_sum.get_or_init(|| KnownDocument::new(sum));
-    }
     // Validating every entry is most of the audit, so one shard does it for all. The merge checks
     // that they saw the same outcome.
     let unaudited_list = files.members.take_if(|_| !shard.is_first());

@@ -1,7 +1,7 @@
 //! Holds a round's published result against the phones' records and plain updates. No I/O.
 
+use onesum_crypto::testing::Fault;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::testing::Fault;
 use onesum_protocol::{AbortReason, DeviceId, Digest, Hashable, ModelDigest, Outcome, Verdict};
 
 use crate::Behavior;

@@ -150,7 +150,7 @@ impl Harness {
             let scan = spawn_blocking(move || {
                 let rounds = [round.previous().unwrap_or(round), round];
                 let paths = list_cluster_files(&directory, &pids);
-                scan_files(&paths, &fleet.scenario, *fleet.trust.task.layout(), &rounds)
+                scan_files(&paths, &fleet.scenario, &fleet.trust.task, &rounds)
             });
             self.log
                 .record(Event::DiskScan(scan.await.expect("a scan does not panic")));

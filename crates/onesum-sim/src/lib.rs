@@ -24,6 +24,7 @@ mod overlap;
 mod phone;
 mod plan;
 mod population;
+mod prover;
 pub mod report;
 mod resources;
 mod round;

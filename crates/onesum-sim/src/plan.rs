@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
-use onesum_protocol::testing::Fault as UploadFault;
+use onesum_crypto::testing::Fault as UploadFault;
+use onesum_protocol::{RoundNumber, Task};
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
@@ -62,10 +62,12 @@ pub enum Behavior {
     WrongKey,
     FlippedBit,
     WrongCommitment,
-    WrongHash,
+    WrongOpening,
+    WrongSeedShare,
     OversizedNoise,
     OversizedNorm,
     WrongModel,
+    DamagedEnvelope,
     /// Sends a valid upload and an invalid one at once. Its record describes the valid one.
     RacesInvalidUpload,
     /// The same, with an upload for another model.
@@ -73,17 +75,31 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    /// Returns the defect of the phone's body, if it has one.
+    /// Returns the defect for which the service must refuse the phone's upload, if it has one.
     pub fn to_upload_fault(self) -> Option<UploadFault> {
         match self {
             Self::WrongKey => Some(UploadFault::WrongKey),
             Self::FlippedBit => Some(UploadFault::FlippedBit),
             Self::WrongCommitment => Some(UploadFault::WrongCommitment),
-            Self::WrongHash => Some(UploadFault::WrongHash),
+            Self::WrongOpening => Some(UploadFault::WrongOpening),
+            Self::WrongSeedShare => Some(UploadFault::WrongLinkShare { seed_index: 0 }),
             Self::OversizedNoise => Some(UploadFault::OversizedNoise),
             Self::OversizedNorm => Some(UploadFault::OversizedNorm),
             _ => None,
         }
+    }
+
+    /// Returns any defect of the upload, also one that the service must repair. The phones take
+    /// turns at the replica that it affects.
+    pub fn select_upload_fault(self, phone_index: u32, seed_count: u8) -> Option<UploadFault> {
+        let index = phone_index as usize % usize::from(seed_count);
+        let is_unreadable = (phone_index / u32::from(seed_count)).is_multiple_of(2);
+        Some(match self {
+            Self::WrongSeedShare => UploadFault::WrongLinkShare { seed_index: index },
+            Self::DamagedEnvelope if is_unreadable => UploadFault::UnreadableEnvelope { replica_index: index },
+            Self::DamagedEnvelope => UploadFault::WrongSeed { replica_index: index },
+            _ => self.to_upload_fault()?,
+        })
     }
 
     /// Whether the phone sends a valid and a faulty upload at once.
@@ -181,7 +197,7 @@ pub(crate) struct PhonePlan {
 pub(crate) struct DownloadPlan {
     /// The delay after the result is published, as a share of a round's length.
     pub delay_share: f64,
-    pub opens_commitment: bool,
+    pub makes_full_check: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -245,10 +261,16 @@ impl PhonePlan {
                 .random_bool(downloads.member_share)
                 .then(|| DownloadPlan {
                     delay_share: downloads.window_share * rng.random::<f64>(),
-                    opens_commitment: rng.random_bool(downloads.verify_share),
+                    makes_full_check: rng.random_bool(downloads.verify_share),
                 }),
             arrival,
         }
+    }
+
+    /// Names the phone's update, which does not depend on the upload's size.
+    pub fn name_update(scenario: &Scenario, round: RoundNumber, phone_index: u32) -> UpdateId {
+        const ANY_UPLOAD_SIZE: usize = 1_000;
+        Self::draw(scenario, ANY_UPLOAD_SIZE, round, phone_index).update_id
     }
 
     pub fn draw_shard(
@@ -286,9 +308,9 @@ impl PhonePlan {
 }
 
 impl PhonePlan {
-    /// Whether its body is prepared from shared blocks, and so can be regenerated cheaply.
-    pub fn uses_shared_blocks(&self) -> bool {
-        self.update_id.is_combined
+    /// Whether it sends a whole, valid body that the generator, and not the client library, writes.
+    pub fn has_regenerable_behavior(&self) -> bool {
+        self.behavior.sends_last_byte()
             && self.behavior != Behavior::Unmodified
             && self.behavior.to_upload_fault().is_none()
     }
@@ -301,9 +323,14 @@ impl PhonePlan {
             .find(is_enough)
             .unwrap_or(MAX_WINDOW_COUNT);
         // The two requests of a duplicate would discard each other's window.
-        (self.uses_shared_blocks() && self.behavior != Behavior::SendsDuplicate)
+        (self.update_id.is_combined && self.has_regenerable_behavior() && self.behavior != Behavior::SendsDuplicate)
             .then(|| upload_size.div_ceil(window_count as usize))
     }
+}
+
+/// Returns the size of an upload in a round that has a seed for each of the task's replicas.
+pub(crate) fn compute_upload_size(task: &Task) -> usize {
+    task.compute_upload_size(task.parameters().voting_keys.len() as u8)
 }
 
 /// Estimates the most memory that the bodies of `plans` take at once if the server keeps up.
@@ -341,7 +368,6 @@ fn draw_faults(behavior: Behavior, upload_size: usize, rng: &mut impl Rng) -> Ve
         Behavior::BreaksConnection => (FaultKind::Break, draw_offsets(1)),
         Behavior::HeavyRetrier => (FaultKind::Break, draw_offsets(HEAVY_BREAK_COUNT)),
         Behavior::Stalls | Behavior::RestartsRepeatedly => (FaultKind::DropOut, draw_offsets(1)),
-        // A replica is asked about an upload once it nears its end.
         Behavior::ResumesRepeatedly => (
             FaultKind::DropOut,
             vec![rng.random_range(upload_size / 4 * 3..upload_size)],
@@ -379,10 +405,12 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
         (Behavior::WrongKey, faulty.wrong_key_share),
         (Behavior::FlippedBit, faulty.flipped_bit_share),
         (Behavior::WrongCommitment, faulty.wrong_commitment_share),
-        (Behavior::WrongHash, faulty.wrong_hash_share),
+        (Behavior::WrongOpening, faulty.wrong_opening_share),
         (Behavior::OversizedNoise, faulty.oversized_noise_share),
         (Behavior::OversizedNorm, faulty.oversized_norm_share),
         (Behavior::WrongModel, faulty.wrong_model_share),
+        (Behavior::WrongSeedShare, faulty.wrong_seed_share),
+        (Behavior::DamagedEnvelope, faulty.damaged_envelope_share),
         (Behavior::Stalls, misbehaving.stall_share),
         (Behavior::RestartsRepeatedly, misbehaving.restart_share),
         (Behavior::ResumesRepeatedly, misbehaving.resume_share),

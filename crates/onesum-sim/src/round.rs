@@ -1,8 +1,9 @@
 //! One round: starts its phones on schedule, observes its end, and audits its result.
 
+use std::collections::HashMap;
 use std::panic::resume_unwind;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use onesum_client::{Client, Wait};
 use onesum_protocol::{Hashable, Verdict};
@@ -17,6 +18,7 @@ use crate::discrepancy::{check_phone, check_refusal};
 use crate::history::{PhoneRecord, Timestamp};
 use crate::phone::{Cohort, Fleet, run_phone};
 use crate::plan::PhonePlan;
+use crate::prover::AheadProver;
 use crate::report::{
     Measures, RoundReport, ServerCost, Traffic, convert_to_ms, count_peak_uploads,
 };
@@ -37,6 +39,8 @@ pub(crate) struct RoundRunner {
     pub poller: RoundPoller,
     /// Present if the scenario has `cluster.close_rounds`.
     pub closer: Option<RoundCloser>,
+    /// Present if the scenario has `generator.prove_ahead`.
+    pub prover: Option<AheadProver>,
     pub monitor: Monitor,
     /// A phone and its connections stay on one of these threads, so a paced write wakes no other.
     pub link_threads: LocalPoolHandle,
@@ -87,6 +91,10 @@ impl RoundRunner {
         next_opening: oneshot::Sender<Opening>,
     ) -> Result<FinishedRound, SimulationError> {
         let (round, fleet) = (opening.round, &self.fleet);
+        let (opening, proved_uploads) = match &self.prover {
+            Some(prover) => prover.start_round(fleet, &self.observer, &self.poller, round).await?,
+            None => (opening, HashMap::new()),
+        };
         tracing::info!(
             "round {round} is open for {:.1} s",
             opening.window.as_secs_f64()
@@ -98,7 +106,7 @@ impl RoundRunner {
             duration: opening.duration,
             closed: CancellationToken::new(),
             published_at: SetOnce::new(),
-            known_sum: OnceLock::new(),
+            proved_uploads: proved_uploads.into(),
         });
 
         let observe_closing = async {
@@ -165,7 +173,7 @@ impl RoundRunner {
         let draw_plans = move || {
             let mut plans = PhonePlan::draw_shard(
                 &fleet.scenario,
-                fleet.trust.task.layout().upload_size(),
+                fleet.get_upload_size(),
                 opening.round,
                 shard,
             );

@@ -8,7 +8,6 @@ use std::sync::atomic::AtomicU64;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use onesum_client::Client;
-use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{RoundNumber, SigningKey};
 use onesum_storage::BlobBuffer;
 use rand::seq::IndexedRandom;
@@ -23,9 +22,10 @@ use crate::faults::ReplyCorruptor;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
 use crate::observer::EventLog;
-use crate::phone::{ChunkPool, Fleet};
-use crate::plan::{PhonePlan, estimate_peak_body_bytes};
+use crate::phone::{ChunkPool, Fleet, UpdateCommitter};
+use crate::plan::{PhonePlan, compute_upload_size, estimate_peak_body_bytes};
 use crate::population::Population;
+use crate::prover::AheadProver;
 use crate::report::{Generator, Report};
 use crate::resources::Monitor;
 use crate::round::RoundRunner;
@@ -73,13 +73,13 @@ pub async fn run_scenario(
     {
         return Err(SimulationError::UncoordinatedShard);
     }
+    if options.shard != Shard::WHOLE && scenario.generator.prove_ahead {
+        return Err(SimulationError::ShardProvesAhead);
+    }
     if scenario.faults.has_faults() && scenario.deployment.is_set() {
         return Err(SimulationError::FaultsOnDeployment);
     }
     let mut target = Target::open(&scenario, &options.program)?;
-    let fetching = target.fetch_epochs();
-    (options.shutdown.run_until_cancelled(fetching).await)
-        .unwrap_or(Err(SimulationError::Interrupted))?;
     let corruptor = match target.get_cluster().zip(scenario.faults.corrupted_replica) {
         Some((cluster, index)) => Some(ReplyCorruptor::start(cluster, index).await?),
         None => None,
@@ -91,12 +91,14 @@ pub async fn run_scenario(
     );
 
     let starting = async {
-        let runner = create_runner(scenario, &target, &options).await?;
+        let mut fleet = create_fleet(scenario, &target, &options).await?;
+        let timeout = fleet.scenario.generator.get_timeout();
+        (target.start(timeout, fleet.scenario.faults.down_replica)).await?;
+        // A new cluster has a chain only once its replicas have signed the genesis.
+        target.fetch_epochs().await?;
+        fleet.trust = target.trust.clone();
+        let runner = create_runner(fleet, &target, &options)?;
         let harness = Harness::create(&runner.fleet, &target, &options)?;
-        let timeout = runner.fleet.scenario.generator.get_timeout();
-        target
-            .start(timeout, runner.fleet.scenario.faults.down_replica)
-            .await?;
         if let Some((key, start_round)) = target.trainer_key.as_ref().zip(options.start_round) {
             (create_trainer(&runner, key).start_earlier_rounds(start_round)).await?;
         }
@@ -161,16 +163,11 @@ pub async fn run_scenario(
 }
 
 /// Does all the work that would otherwise delay the first round's phones.
-async fn create_runner(
+async fn create_fleet(
     scenario: Scenario,
     target: &Target,
     options: &RunOptions,
-) -> Result<RoundRunner, SimulationError> {
-    let observer = Client::with_options(
-        target.trust.clone(),
-        target.urls.clone(),
-        scenario.generator.build_client_options(),
-    )?;
+) -> Result<Fleet, SimulationError> {
     let round_duration = match target.get_cluster() {
         Some(cluster) => cluster.round_duration,
         // The client's default timeout reports a wrong URL sooner.
@@ -180,8 +177,9 @@ async fn create_runner(
                 .duration
         }
     };
-    let layout = *target.trust.task.layout();
-    let chunks = ChunkPool::new(layout.upload_size(), scenario.generator.max_buffer_bytes);
+    let upload_size = compute_upload_size(&target.trust.task);
+    let chunks = ChunkPool::new(upload_size, scenario.generator.max_buffer_bytes);
+    let updates = UpdateSource::new(&target.trust.task, scenario.seed);
     let slot_count = fit_open_file_limit(scenario.generator.max_active_phones);
     let nice = scenario.generator.nice;
     let workers = Workers::start(count_cores(), nice).map_err(SimulationError::Threads)?;
@@ -189,28 +187,18 @@ async fn create_runner(
     let warm_up = {
         let (scenario, shard, chunks) = (scenario.clone(), options.shard, chunks.clone());
         move || {
-            let upload_size = layout.upload_size();
             let plans = PhonePlan::draw_shard(&scenario, upload_size, RoundNumber::FIRST, shard);
             let byte_count = estimate_peak_body_bytes(&plans, upload_size, round_duration);
             chunks.preallocate(byte_count.min(slot_count * upload_size));
+            UpdateCommitter::new(updates, scenario.generator.reuse_segments)
         }
     };
-    workers.run(warm_up).await;
-    let placeholder = BlobBuffer::new(layout.upload_size()).map_err(SimulationError::Memory)?;
-    let closer = (target.get_cluster())
-        .filter(|_| scenario.cluster.close_rounds)
-        .map(|cluster| RoundCloser {
-            program: options.program.clone(),
-            config_path: cluster.get_aggregator_config_path(),
-        });
-    let polled_urls = (target.urls).sample(&mut rand::rng(), MAX_POLLED_URL_COUNT);
-    let polled_urls = Vec::from_iter(polled_urls.cloned());
-    let seed = scenario.seed;
-    let block_values = UpdateSource { layout, seed }.generate_block_values();
-    let fleet = Fleet {
-        shared_blocks: SharedBlocks::new(&layout, block_values).into(),
-        population: Population::new(target.enrolment_key.clone(), seed),
-        plain_sums: PlainSums::new(&scenario, layout),
+    let committer = workers.run(warm_up).await;
+    let placeholder = BlobBuffer::new(upload_size).map_err(SimulationError::Memory)?;
+    Ok(Fleet {
+        committer,
+        population: Population::new(target.enrolment_key.clone(), scenario.seed),
+        plain_sums: PlainSums::new(&scenario, &target.trust.task),
         scenario,
         trust: target.trust.clone(),
         urls: target.urls.clone().into(),
@@ -221,11 +209,37 @@ async fn create_runner(
         upload_slots: Semaphore::new(slot_count),
         download_slots: Semaphore::new(slot_count),
         download_count: AtomicU64::new(0),
-    };
+    })
+}
+
+fn create_runner(
+    fleet: Fleet,
+    target: &Target,
+    options: &RunOptions,
+) -> Result<RoundRunner, SimulationError> {
+    let scenario = &fleet.scenario;
+    let observer = Client::with_options(
+        target.trust.clone(),
+        target.urls.clone(),
+        scenario.generator.build_client_options(),
+    )?;
+    let closer = (target.get_cluster())
+        .filter(|_| scenario.cluster.close_rounds)
+        .map(|cluster| RoundCloser {
+            program: options.program.clone(),
+            config_path: cluster.get_aggregator_config_path(),
+        });
+    let prover = (target.trainer_key.clone())
+        .filter(|_| scenario.generator.prove_ahead)
+        .map(|trainer_key| AheadProver { trainer_key });
+    let polled_urls = (target.urls).sample(&mut rand::rng(), MAX_POLLED_URL_COUNT);
+    let polled_urls = Vec::from_iter(polled_urls.cloned());
+    let nice = scenario.generator.nice;
     Ok(RoundRunner {
         fleet: Arc::new(fleet),
         shard: options.shard,
         observer,
+        prover,
         poller: RoundPoller::new(target.trust.clone(), &polled_urls)?,
         closer,
         monitor: Monitor::new(target.create_probe(options.shard)?),
@@ -245,7 +259,7 @@ fn create_trainer<'a>(runner: &'a RoundRunner, key: &'a SigningKey) -> Trainer<'
     }
 }
 
-/// [`run_rounds`], beside a trainer if there is a `trainer_key`.
+/// [`run_rounds`], beside a trainer if there is a `trainer_key` and the rounds do not start themselves.
 async fn train_rounds(
     runner: &Arc<RoundRunner>,
     trainer_key: Option<&SigningKey>,
@@ -253,7 +267,7 @@ async fn train_rounds(
     log: Option<&EventLog>,
     report: &mut Report,
 ) -> Result<(), SimulationError> {
-    let Some(key) = trainer_key else {
+    let Some(key) = trainer_key.filter(|_| runner.prover.is_none()) else {
         return run_rounds(runner, first, log, report).await;
     };
     let (scenario, trainer) = (&runner.fleet.scenario, create_trainer(runner, key));

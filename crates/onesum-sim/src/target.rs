@@ -10,7 +10,7 @@ use onesum_cluster::{
     Cluster, Deployment, Enroller, InitOptions, Link, ProcessEntry, Role,
     create_deployment_with_routes, layout,
 };
-use onesum_protocol::{SigningKey, Trust};
+use onesum_protocol::{SigningKey, Trust, ValueType};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use url::Url;
@@ -72,12 +72,10 @@ impl Target {
         }
     }
 
-    /// Advances `trust` to a running deployment's latest epoch.
+    /// Advances `trust` to the running service's latest link.
     pub async fn fetch_epochs(&mut self) -> Result<(), SimulationError> {
-        if self.get_cluster().is_none() {
-            let client = Client::new(self.trust.clone(), self.urls.clone())?;
-            self.trust = client.fetch_epochs().await?;
-        }
+        let client = Client::new(self.trust.clone(), self.urls.clone())?;
+        self.trust = client.fetch_epochs().await?;
         Ok(())
     }
 
@@ -209,6 +207,8 @@ impl Target {
                 .min_member_count
                 .unwrap_or(defaults.min_member_count),
             norm_bound: settings.norm_bound,
+            value_type: (settings.float_level).map_or(ValueType::Integers, |level| ValueType::Floats { level, scalar_count: 1 }),
+            replica_count: settings.replica_count.unwrap_or(defaults.replica_count),
             has_models: Some(scenario.assign_models),
             round_seconds: settings.round_seconds.unwrap_or(defaults.round_seconds),
             commit_interval_ms: settings

@@ -325,7 +325,7 @@ fn a_history_file_reads_back() {
     writer.append_events(std::slice::from_ref(&event)).unwrap();
     let (header, events) = read_history(&bytes[..]).unwrap();
     assert_eq!(
-        (header.task.digest(), header.scenario),
+        (header.trust.task.digest(), header.scenario),
         (trust.task.digest(), scenario)
     );
     assert!(events.map(Result::unwrap).eq([event]));

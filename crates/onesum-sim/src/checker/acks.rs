@@ -1,194 +1,169 @@
-//! Checks the replicas' acknowledgements in one round against the rules of a decision.
+//! Checks the replicas' acknowledgements against the rules of a decision.
 //!
 //! A second decision needs several replicas to break a rule at once, and a proposer that exploits
-//! it. These checks fail at the first replica, and count every quorum that anyone could assemble.
+//! it. These checks fail at the first replica. A state fixes each index's ballot key, so a replica
+//! that has lost its votes can acknowledge nothing more on that state.
 
-use onesum_enclave::message::{Ack, Incarnation, Proof, Reply, Request, Subject, Value};
-use onesum_protocol::QUORUM_SIZE;
+use std::collections::{BTreeMap, BTreeSet};
+
+use onesum_log::{Command, Proposal, Reply, Request};
+use onesum_protocol::{Digest, Hashable, RoundNumber};
+
+use super::{Promise, Violation};
+
+/// By the digest of the state to which the commands apply.
+#[derive(Default)]
+pub(super) struct AckEvidence(BTreeMap<Digest, StateAcks>);
 
 #[derive(Default)]
-pub(super) struct AckEvidence {
+struct StateAcks {
+    /// The round of a release or outcome that was acknowledged, and the promise that protects it.
+    subject: Option<(Promise, RoundNumber)>,
     /// Acknowledgements toward a lock.
-    votes: Vec<ValueAck>,
+    votes: BTreeSet<Ack>,
     /// Acknowledgements toward a confirmation.
-    holds: Vec<ValueAck>,
-    /// Each subject in which a replica accepted a proof with a superseded signer.
-    unfenced_subjects: Vec<Subject>,
+    holds: BTreeSet<Ack>,
+    /// The commands whose next state a replica signed.
+    decided: BTreeSet<Digest>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-struct ValueAck {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ack {
+    replica_index: u8,
     ballot_number: u64,
-    value: Value,
-    ack: Ack,
+    command_digest: Digest,
 }
 
 impl AckEvidence {
-    pub fn add_exchange(&mut self, request: &Request, reply: &Reply) {
+    pub fn add_exchange(&mut self, replica_index: u8, request: &Request, reply: &Reply) {
+        let Some(proposal) = find_proposal(request) else {
+            return;
+        };
+        let ack = Ack {
+            replica_index,
+            ballot_number: proposal.ballot_number,
+            command_digest: proposal.command.digest(),
+        };
+        let state = self.0.entry(proposal.state_digest).or_default();
+        state.subject = state.subject.or(find_subject(&proposal.command));
         match (request, reply) {
-            (Request::CastVote(request), &Reply::Ack(ack)) => {
-                insert_ack(&mut self.votes, request.ballot.number(), request.value, ack);
-            }
-            (Request::HoldLock(lock), &Reply::Ack(ack)) => {
-                let proposal = lock.proposal;
-                insert_ack(&mut self.holds, proposal.ballot_number, proposal.value, ack);
-                self.check_fencing(lock);
-            }
-            (Request::ReleaseKey(confirmation), Reply::Key(_))
-            | (Request::SignOutcome(confirmation), Reply::Vote(_)) => {
-                self.check_fencing(confirmation);
-            }
-            _ => {}
-        }
+            (Request::CastVote { .. }, Reply::Vote(_)) => state.votes.insert(ack),
+            (Request::HoldLock(_), Reply::Vote(_)) => state.holds.insert(ack),
+            (Request::SignState(_), Reply::StateVote(_)) => state.decided.insert(ack.command_digest),
+            _ => false,
+        };
     }
 
-    /// A member of a quorum is bound by its acknowledgement, and so is each later process of that
-    /// replica, whatever disk it starts from.
-    pub fn list_violations(&self) -> Vec<(Subject, String)> {
+    /// A replica in `reverted_indexes` may have forgotten its votes, and counts as the hostile one.
+    pub fn list_violations(&self, quorum_size: usize, reverted_indexes: &BTreeSet<u8>) -> Vec<Violation> {
         let mut violations = Vec::new();
-        for vote in &self.votes {
-            let (subject, index) = (vote.value.subject(), vote.ack.vote.replica_index);
-            let is_bound_by = |acks: &[ValueAck], own: &ValueAck| {
-                own.ack.vote.replica_index == index
-                    && own.value.subject() == subject
-                    && own.value != vote.value
-                    && get_incarnation(&own.ack) <= get_incarnation(&vote.ack)
-                    && is_in_quorum(own, acks)
+        for state in self.0.values() {
+            let mut report = |detail: String| {
+                let (promise, round) = state.subject.unzip();
+                violations.push(Violation::new(promise.unwrap_or(Promise::P6), round, detail));
             };
-            if (self.votes.iter())
-                .any(|own| own.ballot_number == vote.ballot_number && is_bound_by(&self.votes, own))
-            {
-                let detail = format!("replica {index} voted for two values in one ballot");
-                violations.push((subject, detail));
+            for vote in &state.votes {
+                let index = vote.replica_index;
+                if reverted_indexes.contains(&index) {
+                    continue;
+                }
+                let conflicts = |own: &&Ack| own.replica_index == index && own.command_digest != vote.command_digest;
+                if (state.votes.range(..vote).filter(conflicts)).any(|own| own.ballot_number == vote.ballot_number) {
+                    report(format!("replica {index} voted for two commands in one ballot"));
+                }
+                let is_binding = |own: &Ack| own.ballot_number < vote.ballot_number && count_signers(own, &state.holds) >= quorum_size;
+                if state.holds.iter().filter(conflicts).any(is_binding) {
+                    report(format!("replica {index} voted against a lock that a quorum held"));
+                }
             }
-            if (self.holds.iter())
-                .any(|own| own.ballot_number < vote.ballot_number && is_bound_by(&self.holds, own))
-            {
-                let detail = format!("replica {index} voted against a lock that a quorum held");
-                violations.push((subject, detail));
+            if state.decided.len() > 1 {
+                report(format!("{} commands were decided on one state", state.decided.len()));
             }
         }
-        violations.extend(self.unfenced_subjects.iter().map(|&subject| {
-            let detail = "a replica accepted a quorum that includes a superseded process";
-            (subject, detail.to_owned())
-        }));
         violations
     }
+}
 
-    fn check_fencing<const PHASE: u8>(&mut self, proof: &Proof<PHASE>) {
-        if !are_consistent(&proof.acks) {
-            self.unfenced_subjects.push(proof.proposal.value.subject());
-        }
+/// Returns the proposal that `request` asks a replica to acknowledge or to apply.
+pub(super) fn find_proposal(request: &Request) -> Option<Proposal> {
+    match request {
+        Request::CastVote { state_digest, ballot, command, .. } => Some(Proposal {
+            state_digest: *state_digest,
+            ballot_number: ballot.number,
+            command: command.clone(),
+        }),
+        Request::HoldLock(lock) => Some(lock.proposal.clone()),
+        Request::SignState(confirmation) => Some(confirmation.proposal.clone()),
+        _ => None,
     }
 }
 
-fn insert_ack(acks: &mut Vec<ValueAck>, ballot_number: u64, value: Value, ack: Ack) {
-    let ack = ValueAck {
-        ballot_number,
-        value,
-        ack,
-    };
-    if !acks.contains(&ack) {
-        acks.push(ack);
+/// Returns the round that `command` decides something of, and the promise that protects that.
+pub(super) fn find_subject(command: &Command) -> Option<(Promise, RoundNumber)> {
+    match command {
+        Command::Release { round, .. } => Some((Promise::P3, *round)),
+        Command::Outcome { outcome, .. } => Some((Promise::P6, outcome.round())),
+        _ => None,
     }
 }
 
-/// Whether `member` and two of `acks` form a proof.
-fn is_in_quorum(member: &ValueAck, acks: &[ValueAck]) -> bool {
-    let matching = (acks.iter())
-        .filter(|other| (other.ballot_number, other.value) == (member.ballot_number, member.value));
-    matching.clone().any(|second| {
-        (matching.clone()).any(|third| are_consistent(&[member.ack, second.ack, third.ack]))
-    })
-}
-
-/// Whether the signers are distinct, and none knew a later incarnation of another. It does not
-/// call [`Ack::are_consistent`], which is under test.
-fn are_consistent(acks: &[Ack; QUORUM_SIZE]) -> bool {
-    acks.iter().all(|ack| {
-        let index = ack.vote.replica_index;
-        let signers = acks
-            .iter()
-            .filter(|other| other.vote.replica_index == index);
-        let mut known = (acks.iter()).map(|other| other.incarnations.get(usize::from(index)));
-        signers.count() == 1 && known.all(|known| known <= get_incarnation(ack))
-    })
-}
-
-fn get_incarnation(ack: &Ack) -> Option<&Incarnation> {
-    ack.incarnations.get(usize::from(ack.vote.replica_index))
+fn count_signers(ack: &Ack, acks: &BTreeSet<Ack>) -> usize {
+    let to_proposal = |ack: &Ack| (ack.ballot_number, ack.command_digest);
+    (acks.iter().filter(|other| to_proposal(other) == to_proposal(ack))).count()
 }
 
 #[cfg(test)]
 mod tests {
-    use onesum_enclave::message::{IncarnationVector, Lock, Proposal, VoteRequest};
-    use onesum_protocol::testing::Fixture;
-    use onesum_protocol::{Digest, MemberList, RoundNumber};
-
     use super::*;
 
-    /// Returns two outcomes of round 1, and an acknowledgement of each replica but the last.
-    fn build_inputs() -> ([Value; 2], [Ack; QUORUM_SIZE], Proposal) {
-        let fixture = Fixture::new(1);
-        let round = fixture.derive_round(RoundNumber::FIRST);
-        let values = [0, 1].map(|byte| {
-            let members = MemberList::default();
-            Value::Outcome(fixture.build_aborted_outcome(&round, Digest([byte; 32]), &members))
-        });
-        let proposal = VoteRequest::new(round.number(), values[0]).to_proposal(round.task());
-        let acks = std::array::from_fn(|index| {
-            let key = &fixture.voting_keys[index];
-            Lock::sign_ack(proposal, IncarnationVector::default(), index as u8, key)
-        });
-        (values, acks, proposal)
-    }
+    const QUORUM_SIZE: usize = 3;
 
-    fn list_details(evidence: &AckEvidence) -> Vec<String> {
-        let violations = evidence.list_violations().into_iter();
-        violations.map(|(_, detail)| detail).collect()
-    }
-
-    #[test]
-    fn a_second_vote_in_a_ballot_fails_only_if_the_first_is_in_a_quorum() {
-        let ([first, second], acks, _) = build_inputs();
-        let mut evidence = AckEvidence::default();
-        let mut restarted = acks[0];
-        restarted.incarnations[0].restart_count += 1;
-        insert_ack(&mut evidence.votes, 0, second, restarted);
-        for ack in acks {
-            assert!(list_details(&evidence).is_empty());
-            insert_ack(&mut evidence.votes, 0, first, ack);
+    fn build_ack(replica_index: u8, ballot_number: u64, command: u8) -> Ack {
+        Ack {
+            replica_index,
+            ballot_number,
+            command_digest: Digest([command; 32]),
         }
-        let expected = ["replica 0 voted for two values in one ballot"];
-        assert_eq!(list_details(&evidence), expected);
+    }
+
+    fn list_details(state: StateAcks, reverted_indexes: &[u8]) -> Vec<String> {
+        let evidence = AckEvidence([(Digest::default(), state)].into());
+        let violations = evidence.list_violations(QUORUM_SIZE, &reverted_indexes.iter().copied().collect());
+        (violations.into_iter().map(|violation| violation.detail)).collect()
     }
 
     #[test]
-    fn a_held_lock_binds_later_ballots_to_its_value() {
-        let ([first, second], acks, _) = build_inputs();
-        let mut evidence = AckEvidence::default();
-        for ack in acks {
-            insert_ack(&mut evidence.holds, 1, first, ack);
-        }
-        insert_ack(&mut evidence.votes, 0, second, acks[1]);
-        insert_ack(&mut evidence.votes, 2, first, acks[1]);
-        assert!(list_details(&evidence).is_empty());
-        insert_ack(&mut evidence.votes, 3, second, acks[1]);
-        let expected = ["replica 1 voted against a lock that a quorum held"];
-        assert_eq!(list_details(&evidence), expected);
-    }
-
-    #[test]
-    fn an_accepted_lock_with_a_superseded_signer_fails() {
-        let (_, mut acks, proposal) = build_inputs();
-        let count_violations = |acks| {
-            let (mut evidence, lock) = (AckEvidence::default(), Lock { proposal, acks });
-            let reply = Reply::Ack(lock.acks[0]);
-            evidence.add_exchange(&Request::HoldLock(Box::new(lock)), &reply);
-            evidence.list_violations().len()
+    fn a_second_vote_in_a_ballot_fails_unless_the_replica_was_reverted() {
+        let build_state = || StateAcks {
+            votes: [build_ack(0, 0, 1), build_ack(0, 0, 2), build_ack(1, 0, 2)].into(),
+            ..StateAcks::default()
         };
-        assert_eq!(count_violations(acks), 0);
-        acks[1].incarnations[0].generation += 1;
-        assert_eq!(count_violations(acks), 1);
+        let expected = ["replica 0 voted for two commands in one ballot"];
+        assert_eq!(list_details(build_state(), &[1]), expected);
+        assert!(list_details(build_state(), &[0]).is_empty());
+    }
+
+    #[test]
+    fn a_held_lock_binds_later_ballots_to_its_command() {
+        let build_state = |holder_count, votes: &[Ack]| StateAcks {
+            holds: (0..holder_count).map(|index| build_ack(index, 1, 1)).collect(),
+            votes: votes.iter().copied().collect(),
+            ..StateAcks::default()
+        };
+        let permitted = [build_ack(1, 0, 2), build_ack(1, 2, 1), build_ack(3, 3, 2)];
+        assert!(list_details(build_state(3, &permitted), &[]).is_empty());
+        let contrary = [build_ack(1, 3, 2)];
+        assert!(list_details(build_state(2, &contrary), &[]).is_empty());
+        let expected = ["replica 1 voted against a lock that a quorum held"];
+        assert_eq!(list_details(build_state(3, &contrary), &[]), expected);
+    }
+
+    #[test]
+    fn two_decisions_on_one_state_fail_whatever_was_reverted() {
+        let state = StateAcks {
+            decided: [Digest([1; 32]), Digest([2; 32])].into(),
+            ..StateAcks::default()
+        };
+        assert_eq!(list_details(state, &[0, 1, 2, 3]), ["2 commands were decided on one state"]);
     }
 }

@@ -32,11 +32,11 @@ pub fn check_history_files(paths: &[PathBuf]) -> Result<CheckReport, HistoryErro
         };
         let file = File::open(path).map_err(explain)?;
         let (header, events) = read_history(BufReader::new(file)).map_err(explain)?;
-        let identity = (header.task.digest(), header.scenario.extract_workload());
+        let identity = (header.trust.task.id(), header.scenario.extract_workload());
         let (first_identity, checker) = run.get_or_insert_with(|| {
             (
                 identity.clone(),
-                Checker::new(header.task, &header.scenario),
+                Checker::new(header.trust.task, &header.scenario),
             )
         });
         if *first_identity != identity {

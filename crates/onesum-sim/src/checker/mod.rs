@@ -14,13 +14,15 @@ mod tests;
 mod violation;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
+use onesum_log::{CertifiedState, Reply as LogReply, Response};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber, Task};
 
+use self::acks::{AckEvidence, find_proposal, find_subject};
 pub use self::files::{HistoryError, check_history_files};
 use self::finality::FinalityEvidence;
 pub use self::report::{CheckReport, Coverage};
@@ -43,6 +45,8 @@ pub struct Checker {
     last_open_round: RoundNumber,
     last_expired_round: Option<RoundNumber>,
     finality: FinalityEvidence,
+    acks: AckEvidence,
+    reverted_indexes: BTreeSet<u8>,
     storage_losses: Vec<StorageLoss>,
     report: CheckReport,
 }
@@ -51,7 +55,7 @@ impl Checker {
     /// Starts with no events.
     pub fn new(task: Task, scenario: &Scenario) -> Self {
         Self {
-            sums: PlainSums::new(scenario, *task.layout()),
+            sums: PlainSums::new(scenario, &task),
             task,
             expected_outcome: scenario.expected_outcome,
             retained_rounds: scenario.get_retained_rounds(),
@@ -61,6 +65,8 @@ impl Checker {
             last_open_round: RoundNumber::FIRST,
             last_expired_round: None,
             finality: FinalityEvidence::default(),
+            acks: AckEvidence::default(),
+            reverted_indexes: BTreeSet::new(),
             storage_losses: Vec::new(),
             report: CheckReport::default(),
         }
@@ -85,6 +91,7 @@ impl Checker {
             }
             Event::Replica(exchange) => return self.add_replica_exchange(exchange),
             Event::Fault(_) => return,
+            Event::RevertedReplica(index) => return self.reverted_indexes.extend([*index]),
             Event::StorageLoss(loss) => return self.storage_losses.push(loss.clone()),
             Event::DiskScan(scan) => {
                 for path in &scan.exposing_paths {
@@ -128,6 +135,8 @@ impl Checker {
             evidence.count_hostile_requests(&mut self.report.coverage);
             self.report.add_violations(evidence.take_violations());
         }
+        let quorum_size = self.task.replica_set().quorum_size();
+        (self.report).add_violations(self.acks.list_violations(quorum_size, &self.reverted_indexes));
         if let Some((round, retained_rounds)) = self.last_expired_round.zip(self.retained_rounds)
             && round.advance_by(retained_rounds) >= self.last_open_round
         {
@@ -183,31 +192,30 @@ impl Checker {
     }
 
     fn add_replica_exchange(&mut self, exchange: &ReplicaExchange) {
-        let (rounds, task) = (&mut self.rounds, &self.task);
-        match (&exchange.request, &exchange.reply) {
-            (ReplicaRequest::GetStatus { .. }, ReplicaReply::Status(reply)) => {
-                let Some(status) = reply.status.as_ref().map(|signed| &signed.statement) else {
-                    return;
-                };
-                if let Some(held) = &status.last_outcome {
-                    get_evidence(rounds, held.statement.round()).add_outcome_votes(
-                        &held.statement,
-                        &held.votes,
-                        task,
-                    );
-                }
+        if let (ReplicaRequest::Log(request), ReplicaReply::Log(Response(Ok(reply)))) = (&exchange.request, &exchange.reply) {
+            (self.acks).add_exchange(exchange.replica_index, request, reply);
+            if let LogReply::State(Some(state)) = reply {
+                self.add_state(state);
             }
-            (request, _) => {
-                let round = match request {
-                    ReplicaRequest::DescribeRelease { round, .. } => *round,
-                    ReplicaRequest::CastVote(request) => request.round,
-                    ReplicaRequest::HoldLock(lock) => lock.proposal.round,
-                    ReplicaRequest::ReleaseKey(confirmation)
-                    | ReplicaRequest::SignOutcome(confirmation) => confirmation.proposal.round,
-                    _ => return,
-                };
-                get_evidence(rounds, round).add_replica_exchange(exchange, task)
-            }
+        }
+        let round = match &exchange.request {
+            ReplicaRequest::DescribeRelease { round, .. } | ReplicaRequest::ReleaseKey { round, .. } => Some(*round),
+            ReplicaRequest::Log(request) => find_proposal(request).and_then(|proposal| Some(find_subject(&proposal.command)?.1)),
+            _ => None,
+        };
+        if let Some(round) = round {
+            get_evidence(&mut self.rounds, round).add_replica_exchange(exchange, &self.task);
+        }
+    }
+
+    /// Takes the decisions in a state that a replica holds.
+    fn add_state(&mut self, certified: &CertifiedState) {
+        let task_id = self.task.id();
+        if let Some(certificate) = certified.outcomes.get(&task_id) {
+            get_evidence(&mut self.rounds, certificate.statement.round()).add_certificate(certificate, &self.task);
+        }
+        if let Some(release) = (certified.state.tasks.get(&task_id)).and_then(|task| task.release.flatten()) {
+            get_evidence(&mut self.rounds, release.descriptor.round).add_decided_release(&release);
         }
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-use onesum_enclave::message::{Request as ReplicaRequest, Value};
+use onesum_enclave::message::Request as ReplicaRequest;
+use onesum_log::{Command, Request as LogRequest};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{ModelDigest, Task};
 use serde::{Deserialize, Serialize};
@@ -55,8 +56,8 @@ pub struct Coverage {
     pub second_vote_request_count: u64,
     /// Requests to a replica for a vote on a set under the floor.
     pub floor_request_count: u64,
-    /// Requests to a replica for a vote on the released set with a second masked sum.
-    pub second_masked_sum_request_count: u64,
+    /// Requests to a replica for its sums of a released round, also after its set was altered.
+    pub key_request_count: u64,
     /// Requests to a replica for a vote on an abort that hides the round's release.
     pub hidden_release_request_count: u64,
     /// Bytes that were searched for plain updates.
@@ -93,21 +94,18 @@ impl Coverage {
                 (record.exchanges.iter()).for_each(|exchange| self.count_exchange(exchange))
             }
             Event::Observation(observation) => self.count_exchange(&observation.exchange),
-            Event::Replica(exchange) => {
-                if let ReplicaRequest::CastVote(request) = &exchange.request {
-                    match request.value {
-                        Value::Release(Some(release))
-                            if release.members.count < task.parameters().min_member_count =>
-                        {
-                            self.floor_request_count += 1
-                        }
-                        _ => self.second_vote_request_count += 1,
-                    }
-                }
-            }
+            Event::Replica(exchange) => match &exchange.request {
+                ReplicaRequest::Log(LogRequest::CastVote { command, .. }) => match command {
+                    Command::Release { release: Some(release), .. } if release.members.count < task.parameters().min_member_count => self.floor_request_count += 1,
+                    _ => self.second_vote_request_count += 1,
+                },
+                ReplicaRequest::ReleaseKey { .. } => self.key_request_count += 1,
+                _ => {}
+            },
             Event::Fault(fault) => *self.fault_counts.entry(fault.format_class()).or_default() += 1,
             Event::DiskScan(scan) => self.scanned_bytes += scan.byte_count,
             Event::Document(_)
+            | Event::RevertedReplica(_)
             | Event::StorageLoss(_)
             | Event::RecoveryFailure(_)
             | Event::End(_) => {}
@@ -153,8 +151,8 @@ impl Display for Coverage {
         )?;
         writeln!(
             output,
-            "  {} requests for a second masked sum, {} for an abort that hides a release",
-            self.second_masked_sum_request_count, self.hidden_release_request_count
+            "  {} requests for a replica's sums, {} for an abort that hides a release",
+            self.key_request_count, self.hidden_release_request_count
         )?;
         writeln!(
             output,

@@ -4,14 +4,15 @@
 
 use std::collections::HashMap;
 
-use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest, Subject, Value};
+use onesum_crypto::compute_row_sums_digest;
+use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
+use onesum_log::{Command, Request as LogRequest, Response};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     AbortReason, Certificate, DeviceId, Digest, Document, Hashable, Outcome, Release, RoundNumber,
-    Task, Verdict, VerifiedOutcome, Version, Vote,
+    Task, Verdict, VerifiedOutcome,
 };
 
-use super::acks::AckEvidence;
 use super::votes::VoteTally;
 use super::{Coverage, Promise, Violation};
 use crate::OutcomeKind;
@@ -33,13 +34,14 @@ pub(super) struct RoundEvidence {
     devices: HashMap<DeviceId, DeviceEvidence>,
     releases: VoteTally,
     outcomes: VoteTally,
-    acks: AckEvidence,
     /// Only a history with the aggregators' own requests to the replicas has the true time.
     first_outcome_vote: Option<Timestamp>,
-    /// The releases whose key a replica was seen to give out.
-    unmasked_releases: Vec<Release>,
-    /// Each value that a replica was asked to vote for, and whether it did.
-    vote_requests: Vec<(Value, bool)>,
+    /// Each release that was seen to be decided.
+    decided_releases: Vec<Release>,
+    /// The digest of the summed rows of each set whose sums a replica was seen to give out.
+    unmasked_row_digests: Vec<Digest>,
+    /// Each outcome that a replica was asked to vote for, and whether it did.
+    outcome_requests: Vec<(Outcome, bool)>,
     /// Events that wait for the outcome or the member list.
     deferred: Vec<Event>,
     violations: Vec<Violation>,
@@ -71,10 +73,10 @@ impl RoundEvidence {
             devices: HashMap::new(),
             releases: VoteTally::default(),
             outcomes: VoteTally::default(),
-            acks: AckEvidence::default(),
             first_outcome_vote: None,
-            unmasked_releases: Vec::new(),
-            vote_requests: Vec::new(),
+            decided_releases: Vec::new(),
+            unmasked_row_digests: Vec::new(),
+            outcome_requests: Vec::new(),
             deferred: Vec::new(),
             violations: Vec::new(),
         }
@@ -109,29 +111,36 @@ impl RoundEvidence {
     /// Counts the vote or the key with which a replica answered.
     pub fn add_replica_exchange(&mut self, exchange: &ReplicaExchange, task: &Task) {
         let ReplicaExchange { request, reply, .. } = exchange;
-        self.acks.add_exchange(request, reply);
+        let is_granted = matches!(reply, ReplicaReply::Log(Response(Ok(_))));
         match (request, reply) {
-            (_, ReplicaReply::Release(release)) => self.check_floor(release, task),
-            (ReplicaRequest::CastVote(request), reply) => {
-                let is_granted = matches!(reply, ReplicaReply::Ack(_));
-                self.vote_requests.push((request.value, is_granted));
-                if is_granted && let Value::Release(Some(release)) = &request.value {
-                    self.check_floor(release, task);
-                }
+            (_, ReplicaReply::Release { release, .. }) => self.check_floor(release, task),
+            (_, ReplicaReply::Key { row_sums, .. }) => {
+                (self.unmasked_row_digests).push(Digest(compute_row_sums_digest(row_sums)));
             }
-            (ReplicaRequest::SignOutcome(confirmation), ReplicaReply::Vote(vote)) => {
-                if let Value::Outcome(outcome) = &confirmation.proposal.value {
-                    self.add_outcome_votes(outcome, &[*vote], task);
-                    keep_earliest(&mut self.first_outcome_vote, exchange.end);
-                }
-            }
-            (ReplicaRequest::ReleaseKey(confirmation), ReplicaReply::Key { .. }) => {
-                if let Value::Release(Some(release)) = &confirmation.proposal.value {
-                    self.releases.mark_decided(release);
-                    self.unmasked_releases.push(*release);
+            (ReplicaRequest::Log(LogRequest::CastVote { command, .. }), _) => match command {
+                Command::Release { release: Some(release), .. } if is_granted => self.check_floor(release, task),
+                Command::Outcome { outcome, .. } => self.outcome_requests.push((**outcome, is_granted)),
+                _ => {}
+            },
+            (ReplicaRequest::Log(LogRequest::SignState(confirmation)), _) if is_granted => {
+                match &confirmation.proposal.command {
+                    Command::Release { release: Some(release), .. } => self.add_decided_release(release),
+                    Command::Outcome { outcome, .. } => {
+                        let quorum_size = task.replica_set().quorum_size();
+                        (self.outcomes).add_votes(&**outcome, [exchange.replica_index], quorum_size);
+                        keep_earliest(&mut self.first_outcome_vote, exchange.end);
+                    }
+                    _ => {}
                 }
             }
             _ => {}
+        }
+    }
+
+    pub fn add_decided_release(&mut self, release: &Release) {
+        self.releases.mark_decided(release);
+        if !self.decided_releases.contains(release) {
+            self.decided_releases.push(*release);
         }
     }
 
@@ -145,10 +154,12 @@ impl RoundEvidence {
         }
     }
 
-    pub fn add_outcome_votes(&mut self, outcome: &Outcome, votes: &[Vote], task: &Task) {
-        if !self.outcomes.add_votes(outcome, votes, task) {
-            self.report(Promise::History, "an outcome vote is not authentic");
-        }
+    pub fn add_certificate(&mut self, certificate: &Certificate<Outcome>, task: &Task) {
+        let Ok(outcome) = certificate.verify(task) else {
+            return self.report(Promise::History, "an outcome certificate is not authentic");
+        };
+        let signer_indexes = certificate.votes.iter().map(|vote| vote.signer_index);
+        (self.outcomes).add_votes(outcome, signer_indexes, certificate.votes.len());
     }
 
     pub fn take_violations(&mut self) -> Vec<Violation> {
@@ -162,13 +173,6 @@ impl RoundEvidence {
         }
         for conflict in self.outcomes.describe_conflicts("outcomes") {
             self.report(Promise::P6, conflict);
-        }
-        for (subject, detail) in self.acks.list_violations() {
-            let promise = match subject {
-                Subject::Release => Promise::P3,
-                Subject::Outcome => Promise::P6,
-            };
-            self.report(promise, detail);
         }
         self.check_releases();
         let refused_devices = self.list_devices(|_, device| {
@@ -207,14 +211,23 @@ impl RoundEvidence {
     /// Checks that the outcome, and every vote for an abort, names what was released.
     fn check_releases(&mut self) {
         let outcome = self.outcome.as_ref().map(|outcome| *outcome.outcome());
-        for release in self.unmasked_releases.clone() {
-            if outcome.is_some_and(|outcome| !outcome.is_consistent_with(Some(&release))) {
-                let detail = format!(
-                    "a replica gave out the key of a second set or masked sum, of {} members, which the outcome does not name",
-                    release.members.count
-                );
+        if let Some(outcome) = outcome {
+            let (named, unnamed): (Vec<Release>, _) = (self.decided_releases.iter())
+                .partition(|release| outcome.is_consistent_with(Some(release)));
+            for release in unnamed {
+                let count = release.members.count;
+                let detail = format!("a release of {count} members was decided, which the outcome does not name");
                 self.report(Promise::P3, detail);
             }
+            // An abort does not name its release's rows, so the history may lack them.
+            let has_unknown_rows = named.is_empty() && matches!(outcome.verdict, Verdict::Aborted { released: Some(_), .. });
+            let is_named = |digest: &Digest| named.iter().any(|release| release.row_sums_digest == *digest);
+            if !has_unknown_rows && !self.unmasked_row_digests.iter().all(is_named) {
+                self.report(Promise::P3, "a replica gave out the key of a second set, which the outcome does not name");
+            }
+        }
+        if !self.unmasked_row_digests.is_sorted_by(Digest::eq) {
+            self.report(Promise::P3, "the replicas gave out the keys of two sets");
         }
         if self
             .list_hidden_release_requests()
@@ -229,44 +242,14 @@ impl RoundEvidence {
 
     pub fn count_hostile_requests(&self, coverage: &mut Coverage) {
         coverage.hidden_release_request_count += self.list_hidden_release_requests().count() as u64;
-        let Some(decided) = self.find_release() else {
-            return;
-        };
-        for (value, _) in &self.vote_requests {
-            if let Value::Release(Some(release)) = value
-                && release.members == decided.members
-                && release.masked_sum_digest != decided.masked_sum_digest
-            {
-                coverage.second_masked_sum_request_count += 1;
-            }
-        }
     }
 
     /// Lists whether each request for a vote on an abort that hides the release was granted.
     fn list_hidden_release_requests(&self) -> impl Iterator<Item = bool> {
-        let is_released = self.find_release().is_some();
-        self.vote_requests
-            .iter()
-            .filter_map(move |&(value, is_granted)| {
-                let Value::Outcome(Outcome {
-                    version: Version::V2,
-                    verdict,
-                    ..
-                }) = value
-                else {
-                    return None;
-                };
-                (is_released && matches!(verdict, Verdict::Aborted { released: None, .. }))
-                    .then_some(is_granted)
-            })
-    }
-
-    fn find_release(&self) -> Option<Release> {
-        let certified = self
-            .outcome
-            .as_ref()
-            .and_then(|outcome| outcome.outcome().to_release());
-        certified.or(self.unmasked_releases.first().copied())
+        let is_released = !self.decided_releases.is_empty();
+        (self.outcome_requests.iter()).filter_map(move |(outcome, is_granted)| {
+            (is_released && matches!(outcome.verdict, Verdict::Aborted { released: None, .. })).then_some(*is_granted)
+        })
     }
 
     /// Checks that the round was aborted only for a reason that the run gave it.
@@ -347,7 +330,7 @@ impl RoundEvidence {
             .is_ok_and(|certificate| known == Some(&certificate.statement))
     }
 
-    /// Checks that every node served the outcome with the same three votes.
+    /// Checks that every node served the outcome with the same votes.
     pub fn check_certificate_votes(&mut self) {
         if let Some(node) = self.node_with_other_votes {
             self.report_difference(DocumentKind::Outcome, node);
@@ -370,9 +353,9 @@ impl RoundEvidence {
     fn accept_outcome(&mut self, bytes: &[u8], task: &Task) -> VerificationResult {
         let certificate = Certificate::<Outcome>::from_bytes(bytes)?;
         let outcome = *certificate.verify(task)?;
-        self.add_outcome_votes(&outcome, &certificate.votes, task);
+        self.add_certificate(&certificate, task);
         if let Some(release) = outcome.to_release() {
-            self.releases.mark_decided(&release);
+            self.add_decided_release(&release);
             let count = release.members.count;
             if count < task.for_round(self.round).parameters().min_member_count {
                 self.report(
@@ -400,12 +383,11 @@ impl RoundEvidence {
     }
 
     fn accept_sum(&mut self, bytes: &[u8], sums: &PlainSums) -> VerificationResult {
-        let (values, _) = onesum_protocol::split_result(bytes, sums.get_dimension())?;
+        let sum = self.get_outcome().verify_sum(bytes)?;
         let device_ids = self.members.iter().flatten().map(|member| member.0);
-        let comparison = sums.check_sum(self.round, device_ids, &values);
+        let comparison = sums.check_sum(self.round, device_ids, sum.values());
         let is_exact = comparison.is_ok();
         self.report_discrepancy(comparison);
-        self.get_outcome().verify_sum(bytes)?;
         self.is_sum_exact |= is_exact;
         Ok(())
     }

@@ -2,23 +2,22 @@
 
 use std::sync::LazyLock;
 
-use onesum_enclave::message::{Lock, Refusal, Value, VoteRequest};
+use onesum_enclave::message::Refusal;
+use onesum_log::{Ballot, Command, Request as LogRequest};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     AbortReason, Certificate, Digest, Document, Hashable, MemberList, ModelDigest, Outcome,
-    Submission, Verdict, Vote, join_result, prepare_submission, split_result,
+    Linked, Submission, Verdict, Vote, prepare_submission,
 };
 use rayon::prelude::*;
 
 use super::*;
-use crate::Behavior;
+use crate::{Behavior, derive_update};
 use crate::history::{
     AttemptResult, DiskScan, DocumentKind, Exchange, PhoneRecord, Request, RunEnd, ServedDocument,
     Timestamp, UploadProgress,
 };
-use crate::plan::PhonePlan;
 use crate::population::Population;
-use crate::update::UpdateSource;
 
 const PHONE_COUNT: usize = 1_001;
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -32,14 +31,10 @@ struct Cohort {
 static COHORT: LazyLock<Cohort> = LazyLock::new(|| {
     let fixture = Fixture::new(1);
     let scenario = Scenario::from_toml(&format!("phone_count = {PHONE_COUNT}")).unwrap();
-    let (round, layout) = (fixture.derive_round(ROUND), *fixture.trust.task.layout());
+    let round = fixture.derive_round(ROUND);
     let population = Population::new(fixture.enrolment_key.clone(), scenario.seed);
     let submit = |index| {
-        let (plan, mut update) = (
-            PhonePlan::draw(&scenario, layout.upload_size(), ROUND, index),
-            [0],
-        );
-        UpdateSource { layout, seed: 0 }.fill_update(plan.update_id, &mut update);
+        let update = derive_update(&scenario, round.task(), ROUND, index);
         prepare_submission(
             &round,
             &population.derive_device(index),
@@ -60,10 +55,10 @@ static COHORT: LazyLock<Cohort> = LazyLock::new(|| {
 });
 
 static FULL_RESULT: LazyLock<(Outcome, MemberList, Vec<u8>)> =
-    LazyLock::new(|| publish_sum(PHONE_COUNT));
+    LazyLock::new(|| publish_sum(&COHORT.submissions));
 
-fn publish_sum(listed_count: usize) -> (Outcome, MemberList, Vec<u8>) {
-    let (submissions, mut members) = (&COHORT.submissions[..listed_count], MemberList::default());
+fn publish_sum(submissions: &[Submission]) -> (Outcome, MemberList, Vec<u8>) {
+    let mut members = MemberList::default();
     for submission in submissions {
         members.push(submission.entry).unwrap();
     }
@@ -81,28 +76,32 @@ struct RoundScript {
     receipted_count: usize,
     /// The first phones are in the certified list and sum.
     listed_count: usize,
-    sum_error: i64,
+    /// Whether the first member committed to another update than the expected one.
+    has_other_update: bool,
     previous_digest: Digest,
 }
 
 const CORRECT: RoundScript = RoundScript {
     receipted_count: PHONE_COUNT,
     listed_count: PHONE_COUNT,
-    sum_error: 0,
+    has_other_update: false,
     previous_digest: Digest([0; 32]),
 };
 
 impl RoundScript {
     fn build_result(&self) -> (Outcome, MemberList, Vec<u8>) {
         let (mut outcome, members, result) = match self.listed_count {
+            _ if self.has_other_update => {
+                let round = COHORT.fixture.derive_round(ROUND);
+                let update = [derive_update(&COHORT.scenario, round.task(), ROUND, 0)[0] ^ 1];
+                let population = Population::new(COHORT.fixture.enrolment_key.clone(), 0);
+                let (device, mut submissions) = (population.derive_device(0), COHORT.submissions.clone());
+                submissions[0] = prepare_submission(&round, &device, &update, &mut rand::rng()).unwrap();
+                publish_sum(&submissions)
+            }
             PHONE_COUNT => FULL_RESULT.clone(),
-            listed_count => publish_sum(listed_count),
+            listed_count => publish_sum(&COHORT.submissions[..listed_count]),
         };
-        let (sum, opening) = split_result(&result, 1).unwrap();
-        let result = join_result(&[sum[0] + self.sum_error], opening);
-        if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
-            *sum_digest = Digest::hash_bytes(&result);
-        }
         outcome.previous_digest = self.previous_digest;
         (outcome, members, result)
     }
@@ -209,20 +208,32 @@ fn edit_first_phone(edit: impl FnOnce(&mut PhoneRecord)) -> Vec<Event> {
     events
 }
 
-fn build_vote_exchange(value: Value, is_granted: bool) -> Event {
-    let (fixture, request) = (&COHORT.fixture, VoteRequest::new(ROUND, value));
-    let proposal = request.to_proposal(&fixture.trust.task);
-    let ack = Lock::sign_ack(proposal, Default::default(), 0, &fixture.voting_keys[0]);
+fn build_replica_exchange(request: ReplicaRequest, reply: ReplicaReply) -> Event {
     Event::Replica(Box::new(ReplicaExchange {
         replica_index: 0,
         round: ROUND,
         end: Timestamp(0),
-        request: ReplicaRequest::CastVote(Box::new(request)),
-        reply: match is_granted {
-            true => ReplicaReply::Ack(ack),
-            false => ReplicaReply::Refused(Refusal::UnjustifiedVerdict),
-        },
+        request,
+        reply,
     }))
+}
+
+fn build_vote_exchange(outcome: Outcome, is_granted: bool) -> Event {
+    let request = LogRequest::CastVote {
+        state_digest: Digest::default(),
+        ballot: Ballot::default(),
+        command: Command::Outcome {
+            outcome: Box::new(outcome),
+            seed_shares: Vec::new(),
+        },
+        lock: None,
+    };
+    let vote = Vote::sign(&outcome, 0, &COHORT.fixture.ballot_keys[0]);
+    let reply = match is_granted {
+        true => ReplicaReply::Log(Response(Ok(LogReply::Vote(vote)))),
+        false => ReplicaReply::Refused(Refusal::UnjustifiedVerdict),
+    };
+    build_replica_exchange(ReplicaRequest::Log(request), reply)
 }
 
 #[test]
@@ -259,13 +270,32 @@ fn a_certified_list_that_is_off_by_one_fails() {
 fn a_certified_sum_that_is_off_by_one_fails() {
     assert_violation(
         RoundScript {
-            sum_error: 1,
+            has_other_update: true,
             ..CORRECT
         }
         .build_history(),
         Promise::P8,
         "add up to",
     );
+}
+
+#[test]
+fn a_certified_result_that_does_not_open_its_commitments_fails() {
+    let (outcome, _, sum) = CORRECT.build_result();
+    let (outcome, sum) = (COHORT.fixture).forge_result(&outcome, &sum, |values| values[0] += 1);
+    let mut events = CORRECT.build_history();
+    let certificate = COHORT.fixture.certify(outcome).to_bytes();
+    events[PHONE_COUNT] = build_document(DocumentKind::Outcome, certificate);
+    events[PHONE_COUNT + 2] = build_document(DocumentKind::Sum, sum);
+    assert_violation(events, Promise::P5, "sum at URL 0 is invalid");
+}
+
+#[test]
+fn the_key_of_another_set_fails() {
+    let task_id = COHORT.fixture.trust.task.id();
+    let reply = ReplicaReply::Key { replica_sum: Vec::new(), row_sums: vec![0; 32] };
+    let event = build_replica_exchange(ReplicaRequest::ReleaseKey { task_id, round: ROUND }, reply);
+    assert_violation(extend_history(event), Promise::P3, "the key of a second set");
 }
 
 #[test]
@@ -305,14 +335,15 @@ fn a_lookup_that_contradicts_a_receipt_fails() {
 #[test]
 fn the_same_outcome_with_other_votes_fails() {
     let (outcome, ..) = CORRECT.build_result();
+    let link_digest = COHORT.fixture.trust.task.link_digest().unwrap();
     let votes = (1..4).map(|index| {
         Vote::sign(
-            &outcome,
+            &Linked::new(link_digest, &outcome),
             index,
             &COHORT.fixture.voting_keys[usize::from(index)],
         )
     });
-    let bytes = Certificate::assemble(outcome, votes).unwrap().to_bytes();
+    let bytes = Certificate::assemble(outcome, link_digest, votes, 3).unwrap().to_bytes();
     assert_violation(
         extend_history(build_document(DocumentKind::Outcome, bytes)),
         Promise::P6,
@@ -491,7 +522,7 @@ fn a_vote_for_an_abort_that_hides_the_release_fails() {
         released: None,
     };
     let [refused, granted] = [false, true]
-        .map(|is_granted| extend_history(build_vote_exchange(Value::Outcome(outcome), is_granted)));
+        .map(|is_granted| extend_history(build_vote_exchange(outcome, is_granted)));
     let report = check_events(refused);
     assert_eq!(
         (

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onesum_protocol::{Digest, QUORUM_SIZE, Statement, Task, Vote};
+use onesum_protocol::{Digest, Hashable};
 
 /// The votes on one of a round's two decisions.
 #[derive(Default)]
@@ -13,23 +13,15 @@ pub(super) struct VoteTally {
 }
 
 impl VoteTally {
-    /// Counts those of `votes` that are authentic. Returns whether all are.
-    pub fn add_votes(&mut self, statement: &impl Statement, votes: &[Vote], task: &Task) -> bool {
+    pub fn add_votes(&mut self, statement: &impl Hashable, signer_indexes: impl IntoIterator<Item = u8>, quorum_size: usize) {
         let voters = self.voters.entry(statement.digest()).or_default();
-        let mut is_authentic = true;
-        for vote in votes {
-            match vote.verify(statement, task) {
-                Ok(()) => drop(voters.insert(vote.replica_index)),
-                Err(_) => is_authentic = false,
-            }
-        }
-        if voters.len() >= QUORUM_SIZE {
+        voters.extend(signer_indexes);
+        if voters.len() >= quorum_size {
             self.mark_decided(statement);
         }
-        is_authentic
     }
 
-    pub fn mark_decided(&mut self, statement: &impl Statement) {
+    pub fn mark_decided(&mut self, statement: &impl Hashable) {
         self.decided.insert(statement.digest());
     }
 

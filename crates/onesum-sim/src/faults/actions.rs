@@ -11,6 +11,7 @@ use url::Url;
 use super::network::Cut;
 use super::schedule::{Component, PlannedFault};
 use super::{FaultError, FaultKind, Injector, disk, ignore_file_size_signal};
+use crate::history::Event;
 use crate::target::format_replica_name;
 
 /// In the cluster's directory: the copies of disks to which nodes are rolled back.
@@ -125,6 +126,7 @@ impl Injector {
         for (index, platform_key) in platform_keys.iter().enumerate() {
             if format_replica_name(index) == name {
                 disk::empty_directory(&get_memory_directory(platform_key))?;
+                self.log.record(Event::RevertedReplica(index as u8));
             }
         }
         Ok(())

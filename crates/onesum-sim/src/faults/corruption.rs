@@ -1,4 +1,5 @@
-//! Corrupts every validation reply of one enclave replica, in a TLS proxy for each aggregator.
+//! Corrupts one enclave replica's batch votes, forwarded seeds and released sums, in a TLS proxy for
+//! each aggregator.
 //!
 //! A proxy holds the launcher's and the aggregator's TLS keys, so neither can tell it from the
 //! other. All other calls pass unchanged.
@@ -20,7 +21,7 @@ use onesum_client::HttpTransport;
 use onesum_cluster::{Role, read_toml};
 use onesum_enclave::message::{CALL_PATH, PEAK_MEMORY_HEADER, Reply};
 use onesum_launcher::LauncherConfig;
-use onesum_protocol::{Document, ValidationReply};
+use onesum_protocol::{BatchReply, Document, UploadRejection};
 use onesum_quorum::{HttpLink, ReplicaLink};
 use onesum_transport::{Server, ServerConfig, ServerTls, build_client};
 use rand::RngExt;
@@ -134,24 +135,39 @@ async fn relay_call(
 ) -> Result<impl IntoResponse, StatusCode> {
     let mut reply =
         (proxy.link.send_request(request).await).map_err(|_| StatusCode::BAD_GATEWAY)?;
-    if let Ok(Reply::Validation(ValidationReply::Share(share))) = &Reply::from_bytes(&reply.frame) {
-        let reply_index = proxy.corrupted_count.fetch_add(1, Ordering::Relaxed);
-        reply.frame = Reply::Validation(corrupt_share(share.clone(), reply_index))
-            .to_bytes()
-            .into();
+    let reply_index = proxy.corrupted_count.load(Ordering::Relaxed);
+    if let Some(corrupted) = (Reply::from_bytes(&reply.frame).ok()).and_then(|reply| corrupt_reply(reply, reply_index)) {
+        proxy.corrupted_count.fetch_add(1, Ordering::Relaxed);
+        reply.frame = corrupted.to_bytes().into();
     }
     let header = (reply.peak_memory_bytes).map(|bytes| (PEAK_MEMORY_HEADER, bytes));
     Ok((AppendHeaders(header), reply.frame))
 }
 
-/// A quarter of the replies blame the device's tag, a quarter are truncated, and half have a flipped bit.
-fn corrupt_share(mut share: Vec<u8>, reply_index: u64) -> ValidationReply {
+/// Returns `None` for a reply of another kind.
+fn corrupt_reply(mut reply: Reply, reply_index: u64) -> Option<Reply> {
     let mut rng = derive_rng(0, "corruption", &[reply_index]);
-    let offset = rng.random_range(0..share.len());
-    match reply_index % 4 {
-        0 => return ValidationReply::InvalidTag,
-        1 => share.truncate(offset),
-        _ => share[offset] ^= 1 << rng.random_range(0..8),
+    let mut flip_bit = |bytes: &mut [u8]| {
+        bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
+    };
+    match &mut reply {
+        Reply::Batch(reply) => corrupt_vote(reply, reply_index, flip_bit),
+        Reply::Envelopes(envelopes) => (envelopes.iter_mut().flatten()).for_each(|bytes| flip_bit(bytes)),
+        Reply::Key { replica_sum, .. } => flip_bit(replica_sum),
+        _ => return None,
     }
-    ValidationReply::Share(share)
+    Some(reply)
+}
+
+/// Three of four replies blame the first upload for its proof, its seeds or its envelope. The others
+/// have a flipped bit in their summed rows, or a vote under another link.
+fn corrupt_vote(reply: &mut BatchReply, reply_index: u64, mut flip_bit: impl FnMut(&mut [u8])) {
+    use UploadRejection::{Envelope, Proof, Seeds};
+    match [Proof, Seeds, Envelope].get(reply_index as usize % 4) {
+        Some(&rejection) => {
+            reply.rejections.retain(|&(index, _)| index != 0);
+            reply.rejections.insert(0, (0, rejection));
+        }
+        None => flip_bit(reply.row_sums.as_deref_mut().unwrap_or(&mut reply.link_digest.0)),
+    }
 }

@@ -98,23 +98,25 @@ impl Injector {
         result.inspect_err(|_| tracing::error!("these blobs lack a copy: {paths:?}"))
     }
 
-    /// Waits until the aggregators have made the replica a voter.
+    /// Waits until the aggregators have made the replica a voter, and have repaired its seeds.
     pub(super) async fn wait_for_catch_up(&self, replica: &Component) -> Result<(), FaultError> {
         let client = build_client(Some(&self.etcd.tls)).map_err(io::Error::other)?;
         let link = HttpLink::new(client, &self.get_url(&replica.name)).map_err(io::Error::other)?;
         let request = Request::GetStatus {
             challenge: Digest::default(),
-            recipient: None,
         };
         self.wait_until(&format!("the catch-up of {}", replica.name), async || {
             let reply = timeout(
                 REQUEST_TIMEOUT,
-                link.send_request(request.encode_call(&self.fleet.trust.task).into()),
+                link.send_request(request.encode_call(self.fleet.trust.task.id().0).into()),
             )
             .await;
             let reply = Reply::from_bytes(&reply.ok()?.ok()?.frame).ok()?;
-            matches!(reply, Reply::Status(status) if status.role == ReplicaRole::Voter)
-                .then_some(())
+            let Reply::Status(reply) = reply else {
+                return None;
+            };
+            let status = reply.status.statement;
+            (status.role == ReplicaRole::Voter && !status.needs_repair).then_some(())
         })
         .await
     }

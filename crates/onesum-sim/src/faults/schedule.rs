@@ -40,7 +40,7 @@ pub struct FaultSettings {
     pub long_lived_nodes: Vec<String>,
     /// The index of an enclave replica that is down for the whole run.
     pub down_replica: Option<usize>,
-    /// The index of an enclave replica whose validation replies are all corrupted.
+    /// The index of an enclave replica whose batch votes, forwarded seeds and released sums are all corrupted.
     pub corrupted_replica: Option<usize>,
 }
 

@@ -21,6 +21,8 @@ pub enum Event {
     Document(ServedDocument),
     Replica(Box<ReplicaExchange>),
     Fault(FaultRecord),
+    /// The replica with this index got an earlier state, in a way that it cannot detect.
+    RevertedReplica(u8),
     StorageLoss(StorageLoss),
     DiskScan(DiskScan),
     /// Something did not return to service in time after a fault, or a node exited by itself.

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Write};
 
-use onesum_protocol::{EpochChain, PublicKey, Task, Trust};
+use onesum_protocol::{EpochChain, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::Event;
@@ -10,23 +10,25 @@ use super::events::base64_borsh;
 use crate::Scenario;
 
 /// The format version on the first line of a history file.
-pub const HISTORY_VERSION: u32 = 1;
+pub const HISTORY_VERSION: u32 = 2;
 
 /// All that a checker needs beside the events. It holds no secret.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct HistoryHeader {
-    /// See [`HISTORY_VERSION`].
-    pub version: u32,
-    /// The task, with the replicas' voting keys. [`read_history`] advances it through `epochs`.
-    pub task: Task,
-    /// The epochs that had begun before the run.
-    #[serde(default, with = "base64_borsh")]
-    epochs: EpochChain,
-    /// The keys that authorize `epochs`.
-    #[serde(default)]
-    owner_keys: Vec<PublicKey>,
+    /// The deployment, at the link under which the run began.
+    pub trust: Trust,
     /// The scenario, whose seed gives every plain update.
     pub scenario: Scenario,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeaderLine {
+    version: u32,
+    /// The text of the trust file.
+    trust: String,
+    #[serde(with = "base64_borsh")]
+    epochs: EpochChain,
+    scenario: Scenario,
 }
 
 /// Writes a history.
@@ -36,11 +38,10 @@ impl<W: Write> HistoryWriter<W> {
     /// Writes the header.
     pub fn new(output: W, trust: &Trust, scenario: Scenario) -> io::Result<Self> {
         let mut writer = Self(output);
-        writer.write_line(&HistoryHeader {
+        writer.write_line(&HeaderLine {
             version: HISTORY_VERSION,
-            task: trust.task.clone(),
+            trust: trust.to_toml(),
             epochs: trust.task.to_chain(),
-            owner_keys: trust.owner_keys.clone(),
             scenario,
         })?;
         Ok(writer)
@@ -75,9 +76,12 @@ pub fn read_history(
             "it has format version {version}; expected {HISTORY_VERSION}"
         )));
     }
-    let mut header: HistoryHeader = serde_json::from_str(&first_line)?;
-    header.task =
-        (header.epochs.verify_links(&header.task, &header.owner_keys)).map_err(io::Error::other)?;
+    let line: HeaderLine = serde_json::from_str(&first_line)?;
+    let trust = Trust::from_toml(&line.trust).map_err(io::Error::other)?;
+    let header = HistoryHeader {
+        trust: trust.with_epochs(&line.epochs).map_err(io::Error::other)?,
+        scenario: line.scenario,
+    };
     header.scenario.validate().map_err(io::Error::other)?;
     let events = lines.zip(2..).map(|(line, line_number): (_, u64)| {
         serde_json::from_str(&line?)

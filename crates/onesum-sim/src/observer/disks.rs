@@ -4,14 +4,13 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
-use onesum_crypto::Layout;
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{RoundNumber, Task};
 
 use crate::Scenario;
 use crate::faults::list_files;
 use crate::history::DiskScan;
 use crate::plan::PhonePlan;
-use crate::update::{SEGMENT_COUNT, UpdateSource};
+use crate::update::{MIN_SEGMENT_COUNT, UpdateSource};
 
 /// The leading values of its first segment that identify an update.
 const VALUE_COUNT: usize = 4;
@@ -23,15 +22,12 @@ const MIN_VALUE_BITS: u32 = 16;
 pub(crate) fn scan_files(
     paths: &[PathBuf],
     scenario: &Scenario,
-    layout: Layout,
+    task: &Task,
     rounds: &[RoundNumber],
 ) -> DiskScan {
     let mut scan = DiskScan::default();
-    let source = UpdateSource {
-        layout,
-        seed: scenario.seed,
-    };
-    if layout.dimension() < VALUE_COUNT * SEGMENT_COUNT
+    let source = UpdateSource::new(task, scenario.seed);
+    if source.layout.dimension() < VALUE_COUNT * MIN_SEGMENT_COUNT
         || source.compute_value_bits() < MIN_VALUE_BITS
     {
         return scan;
@@ -72,13 +68,11 @@ fn build_patterns(
     source: UpdateSource,
     rounds: &[RoundNumber],
 ) -> Vec<Vec<u8>> {
-    let layout = source.layout;
     let mut values = [0; VALUE_COUNT];
     let mut patterns = Vec::new();
     for &round in rounds {
         for phone_index in 0..scenario.phone_count {
-            let plan = PhonePlan::draw(scenario, layout.upload_size(), round, phone_index);
-            source.fill_segment(plan.update_id, 0, &mut values);
+            source.fill_start(PhonePlan::name_update(scenario, round, phone_index), &mut values);
             patterns.extend([4, 6, 8].map(|width| {
                 let encode = |&value| i64::from(value).to_le_bytes().into_iter().take(width);
                 values.iter().flat_map(encode).collect()
@@ -98,10 +92,8 @@ mod tests {
     fn plain_updates_are_found_and_masked_ones_are_not() {
         let scenario = Scenario::from_toml("phone_count = 50").unwrap();
         let fixture = Fixture::new(100);
-        let (layout, round) = (*fixture.trust.task.layout(), RoundNumber(3));
-        let mut update = vec![0; layout.dimension()];
-        let plan = PhonePlan::draw(&scenario, layout.upload_size(), round, 17);
-        UpdateSource { layout, seed: 0 }.fill_update(plan.update_id, &mut update);
+        let (task, round) = (&fixture.trust.task, RoundNumber(3));
+        let update = crate::derive_update(&scenario, task, round, 17);
         let masked = fixture
             .prepare(&fixture.derive_round(round), 0, &update)
             .body;
@@ -119,7 +111,7 @@ mod tests {
         fs::remove_file(directory.join("nameless")).unwrap();
 
         let paths = list_cluster_files(&directory, &[std::process::id()]);
-        let found = scan_files(&paths, &scenario, layout, &[round]).exposing_paths;
+        let found = scan_files(&paths, &scenario, task, &[round]).exposing_paths;
         assert_eq!((paths.len(), found.len()), (3, 2));
         assert_eq!(found[0], directory.join("plain"));
     }

@@ -5,9 +5,12 @@ mod hostile;
 mod log;
 mod public;
 mod reader;
+mod replicas;
+mod second_set;
 
 pub(crate) use self::disks::{list_cluster_files, scan_files};
-pub(crate) use self::hostile::{HostileObserver, resolve_tls};
+pub(crate) use self::hostile::HostileObserver;
+pub(crate) use self::replicas::resolve_tls;
 pub use self::log::EventLog;
 pub(crate) use self::log::PendingCheck;
 pub(crate) use self::public::PublicObserver;

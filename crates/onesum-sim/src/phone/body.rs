@@ -79,7 +79,7 @@ impl BodyMemory {
         self.window_bytes.is_some()
     }
 
-    fn locate_window(&self, first_index: usize) -> Range<usize> {
+    pub fn locate_window(&self, first_index: usize) -> Range<usize> {
         let chunk_bytes = self.pool.chunk_bytes();
         let start = first_index * chunk_bytes;
         let window_bytes = self.window_bytes.unwrap_or(self.upload_size);

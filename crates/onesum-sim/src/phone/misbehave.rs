@@ -87,7 +87,7 @@ impl PartialSender<'_> {
     /// Returns `None` if the aggregator ended the request before the phone did.
     async fn send_next_request(&self, url: &Url) -> Option<()> {
         let body = &self.upload.body;
-        // Only the header is valid, so the last byte must never arrive.
+        // Only the prefix is valid, so the last byte must never arrive.
         let max_end = body.len() - 1;
         let offset = match self.behavior {
             Behavior::ResumesRepeatedly => self.fetch_offset(url).await?.min(max_end - 1),

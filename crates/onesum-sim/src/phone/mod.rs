@@ -4,7 +4,7 @@
 
 mod body;
 mod buffer;
-mod digest;
+mod commitments;
 mod download;
 mod link;
 mod misbehave;
@@ -12,14 +12,15 @@ mod prepare;
 mod recorder;
 mod submit;
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{Client, ClientError, ClientOptions, HttpTransport};
-use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
@@ -28,7 +29,8 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use url::Url;
 
 pub(crate) use self::buffer::ChunkPool;
-pub(crate) use self::digest::KnownDocument;
+pub(crate) use self::commitments::UpdateCommitter;
+pub(crate) use self::prepare::{Preparer, ProvedUpload};
 use self::link::{Link, Sender, Shape};
 pub use self::recorder::Recorder;
 pub(crate) use self::recorder::{build_task_url, collect_body};
@@ -49,7 +51,7 @@ pub(crate) struct Fleet {
     pub clock: Clock,
     pub population: Population,
     pub plain_sums: PlainSums,
-    pub shared_blocks: Arc<SharedBlocks>,
+    pub committer: UpdateCommitter,
     pub workers: Arc<Workers>,
     pub chunks: Arc<ChunkPool>,
     /// As many zeros as a body has bytes, which are not resident.
@@ -58,6 +60,17 @@ pub(crate) struct Fleet {
     pub download_slots: Semaphore,
     /// The downloads that have succeeded so far.
     pub download_count: AtomicU64,
+}
+
+impl Fleet {
+    pub fn get_upload_size(&self) -> usize {
+        self.placeholder.len()
+    }
+
+    /// Whether the phone's body can be written again in parts, with no group operation.
+    pub fn is_regenerable(&self, plan: &PhonePlan) -> bool {
+        plan.has_regenerable_behavior() && self.committer.is_pooled(plan.update_id)
+    }
 }
 
 /// What the phones of one round share.
@@ -69,8 +82,8 @@ pub(crate) struct Cohort {
     pub closed: CancellationToken,
     /// When the round's outcome first became available.
     pub published_at: SetOnce<Instant>,
-    /// The round's sum, once the audit has downloaded it.
-    pub known_sum: OnceLock<KnownDocument>,
+    /// The uploads that were proved ahead and have not started, by phone index.
+    pub proved_uploads: Mutex<HashMap<u32, ProvedUpload>>,
 }
 
 /// Runs the phone that was due to start at `start`. `on_submitted` is called before its download.
@@ -106,7 +119,7 @@ pub(crate) async fn run_phone(
         let start = *cohort.published_at.wait().await + cohort.duration.mul_f64(plan.delay_share);
         tokio::time::sleep_until(start).await;
         download =
-            Some(Box::pin(phone.download_result(receipt, plan.opens_commitment, start)).await);
+            Some(Box::pin(phone.download_result(receipt, plan.makes_full_check, start)).await);
     }
     let exchanges = std::mem::take(&mut *phone.recorder.exchanges.lock());
     PhoneRecord {
@@ -198,6 +211,6 @@ impl Phone {
     }
 
     fn get_upload_size(&self) -> usize {
-        self.cohort.fleet.trust.task.layout().upload_size()
+        self.cohort.fleet.get_upload_size()
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! An exchange is recorded exactly once, however it ends: with a reply, an error or a cancellation.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use http::header::{AsHeaderName, CONTENT_LENGTH};
 use http::{Response, StatusCode};
 use onesum_client::{BodyStream, RequestError, Transport, join_url};
 use onesum_protocol::api::{self, CurrentRound, OFFSET_HEADER, Problem};
@@ -15,7 +16,6 @@ use onesum_protocol::{
 use parking_lot::Mutex;
 use url::Url;
 
-use super::digest::{DownloadHasher, KnownDocument};
 use crate::history::{Clock, Exchange, Reply, Request, UploadProgress};
 
 /// Bounds every reply other than a sum or a member list.
@@ -28,8 +28,6 @@ pub struct Recorder {
     pub(crate) clock: Clock,
     pub(crate) round: RoundNumber,
     pub(crate) device_id: DeviceId,
-    /// The round's sum as the audit received it, if that was before this phone's download.
-    pub(crate) known_sum: OnceLock<KnownDocument>,
     /// The finished exchanges, in the order of completion.
     pub exchanges: Mutex<Vec<Exchange>>,
 }
@@ -49,7 +47,6 @@ impl Recorder {
             clock,
             round,
             device_id,
-            known_sum: OnceLock::new(),
             exchanges: Mutex::default(),
         })
     }
@@ -101,16 +98,13 @@ impl Recorder {
         request: &mut http::Request<Option<BodyStream>>,
     ) -> PendingExchange {
         let offset = read_offset(request) as u64;
+        let upload_size = offset + read_header(request, CONTENT_LENGTH) as u64;
         let progress = request.body_mut().take().map(|body| {
             let progress = Arc::new(Mutex::new(UploadProgress {
                 offset,
                 ..UploadProgress::default()
             }));
-            let (observed, clock, upload_size) = (
-                progress.clone(),
-                self.clock,
-                self.trust.task.layout().upload_size() as u64,
-            );
+            let (observed, clock) = (progress.clone(), self.clock);
             let count_chunk = move |chunk: &Bytes| {
                 let mut progress = observed.lock();
                 progress.sent_bytes += chunk.len() as u64;
@@ -218,7 +212,11 @@ pub(crate) fn build_task_url(trust: &Trust, aggregator_url: &Url, path: &str) ->
 
 /// Returns the index of an upload request's first byte.
 pub(super) fn read_offset<B>(request: &http::Request<B>) -> usize {
-    let header = request.headers().get(OFFSET_HEADER);
+    read_header(request, OFFSET_HEADER)
+}
+
+fn read_header<B>(request: &http::Request<B>, name: impl AsHeaderName) -> usize {
+    let header = request.headers().get(name);
     header
         .and_then(|value| value.to_str().ok()?.parse().ok())
         .unwrap_or(0)
@@ -264,14 +262,14 @@ impl Drop for PendingExchange {
 }
 
 fn hash_download(body: BodyStream, is_partial: bool, pending: PendingExchange) -> BodyStream {
-    let hasher = DownloadHasher::new(pending.recorder.known_sum.get().cloned());
+    let hasher = Box::new(blake3::Hasher::new());
     let state = (body, hasher, pending);
     let chunks = stream::try_unfold(state, move |(mut body, mut hasher, pending)| async move {
         let Some(chunk) = body.try_next().await? else {
-            let byte_count = hasher.byte_count as u64;
+            let byte_count = hasher.count();
             pending.finish(match is_partial {
                 true => Reply::Range(byte_count),
-                false => Reply::Document(hasher.finalize(), byte_count),
+                false => Reply::Document(hasher.finalize().into(), byte_count),
             });
             return Ok(None);
         };

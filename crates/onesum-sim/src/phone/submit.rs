@@ -14,7 +14,6 @@ use super::body::BodyMemory;
 use super::prepare::{Memory, Prepared, Preparer};
 use crate::Behavior;
 use crate::history::AttemptResult;
-use crate::update::UpdateSource;
 use crate::workers::measure_cpu_time;
 
 /// The pause between a heavy retrier's repeated uploads.
@@ -146,21 +145,9 @@ impl Phone {
         let fleet = &self.cohort.fleet;
         let preparing = async {
             let memory = self.reserve_memory().await?;
+            let proved = (self.cohort.proved_uploads.lock()).remove(&self.plan.phone_index);
             let (shared, plan) = (fleet.clone(), self.plan.clone());
-            let prepare = move || {
-                let preparer = Preparer {
-                    updates: UpdateSource {
-                        layout: *round.task().layout(),
-                        seed: shared.scenario.seed,
-                    },
-                    round,
-                    device: shared.population.derive_device(plan.phone_index),
-                    plan,
-                    shared_blocks: shared.shared_blocks.clone(),
-                    placeholder: shared.placeholder.clone(),
-                };
-                preparer.prepare_body(memory)
-            };
+            let prepare = move || Preparer::new(shared, round, plan).prepare_body(memory, proved);
             let (prepared, cpu_time) = fleet.workers.run(|| measure_cpu_time(prepare)).await;
             Ok((
                 prepared.map_err(|error| AttemptResult::Failed(error.to_string()))?,
@@ -191,7 +178,8 @@ impl Phone {
                 AttemptResult::Failed(format!("cannot allocate its buffer: {error}"))
             });
         }
-        let window_bytes = self.plan.compute_window_bytes(upload_size);
+        let window_bytes = (self.plan.compute_window_bytes(upload_size))
+.filter(|_| fleet.is_regenerable(&self.plan));
         let memory = BodyMemory::new(
             fleet.chunks.clone(),
             fleet.workers.clone(),

@@ -22,6 +22,7 @@ pub use self::merge::{MergeError, merge_reports};
 pub(crate) use self::traffic::count_peak_uploads;
 pub use self::traffic::{AttemptResultKind, Counts, ReceiptShare, Traffic};
 use crate::checker::CheckReport;
+use crate::plan::compute_upload_size;
 use crate::soak::SoakReport;
 use crate::workers::count_cores;
 use crate::{OutcomeKind, Scenario, Shard};
@@ -59,11 +60,11 @@ pub struct Report {
     pub check: Option<CheckReport>,
     /// Resources over time, if the scenario has long-lived nodes.
     pub soak: Option<SoakReport>,
-    /// The evidence of corrupted validation replies, if the scenario has `faults.corrupted_replica`.
+    /// The evidence of corrupted replies, if the scenario has `faults.corrupted_replica`.
     pub corruption: Option<CorruptionReport>,
 }
 
-/// What became of one replica's validation replies.
+/// What became of one replica's corrupted replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CorruptionReport {
     /// The replica.
@@ -94,9 +95,9 @@ impl From<&Task> for TaskSummary {
         let layout = task.layout();
         Self {
             digest: task.digest(),
-            dimension: layout.dimension(),
+            dimension: task.parameters().dimension as usize,
             value_bits: layout.value_bits(),
-            upload_bytes: layout.upload_size(),
+            upload_bytes: compute_upload_size(task),
             enclave_memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
         }
     }
@@ -190,7 +191,10 @@ impl Report {
     pub(crate) fn new(scenario: Scenario, task: &Task, generator: Generator) -> Self {
         let mut notes = Vec::new();
         if scenario.generator.reuse_segments {
-            notes.push("Updates were combined from shared blocks and segments. Every complete upload had its own update, mask and proof.".to_owned());
+            notes.push("Updates were combined from shared segments. Every complete upload had its own update, mask and proof.".to_owned());
+        }
+        if scenario.generator.prove_ahead {
+            notes.push("Most uploads were proved while their round awaited its model, so the rounds had pauses between them.".to_owned());
         }
         if let Some(index) = scenario.faults.down_replica {
             notes.push(format!("Enclave replica {index} was down in every round."));

@@ -70,7 +70,7 @@ impl Display for Report {
         if let Some(corruption) = &self.corruption {
             writeln!(
                 output,
-                "\nReplica {}: {} validation replies were corrupted; the aggregators counted {} as faulty",
+                "\nReplica {}: {} replies were corrupted; the aggregators counted {} as faulty",
                 corruption.replica_index, corruption.corrupted_count, corruption.detected_count
             )?;
         }

@@ -11,7 +11,6 @@ use std::path::Path;
 use std::{fs, io};
 
 use onesum_cluster::InitOptions;
-use onesum_protocol::REPLICA_COUNT;
 use serde::{Deserialize, Serialize};
 
 pub use self::tables::{
@@ -64,7 +63,7 @@ pub struct Scenario {
     /// Phones that occupy the service and never finish their upload.
     #[serde(default)]
     pub misbehaving: MisbehavingPhones,
-    /// Phones whose upload the service must refuse.
+    /// Phones whose upload has a defect.
     #[serde(default)]
     pub faulty: FaultyPhones,
     /// Members that fetch the result.
@@ -100,6 +99,8 @@ pub enum ScenarioError {
     Syntax(#[from] toml::de::Error),
     #[error("the override {assignment:?} is invalid: {reason}")]
     Override { assignment: String, reason: String },
+    #[error("generator.prove_ahead needs assign_models = true and generator.reuse_segments = true")]
+    ProveAhead,
     #[error("{key} is {value}; expected {minimum} to {maximum}")]
     OutOfRange {
         key: &'static str,
@@ -203,7 +204,8 @@ impl Scenario {
             dropouts.one_byte_short_share, dropouts.after_upload_share,
             retries.broken_connection_share, retries.lost_reply_share, retries.duplicate_share, retries.heavy_share,
             misbehaving.stall_share, misbehaving.restart_share, misbehaving.resume_share,
-            faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share, faulty.wrong_hash_share,
+            faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share, faulty.wrong_opening_share,
+            faulty.wrong_seed_share, faulty.damaged_envelope_share,
             faulty.oversized_noise_share, faulty.oversized_norm_share, faulty.wrong_model_share,
             downloads.member_share, downloads.verify_share, downloads.window_share,
             generator.unmodified_share, faults.deadline_share);
@@ -217,11 +219,15 @@ impl Scenario {
         check!(1..=1 << 24 => generator.max_active_phones);
         check!(0..=19 => generator.nice);
         check!(0..=10_000 => retries.heavy_repeat_count);
+        if self.generator.prove_ahead && !(self.assign_models && self.generator.reuse_segments) {
+            return Err(ScenarioError::ProveAhead);
+        }
+        let replica_count = self.cluster.replica_count.unwrap_or(InitOptions::DEFAULT.replica_count);
         for (key, index) in [
             ("faults.down_replica", self.faults.down_replica),
             ("faults.corrupted_replica", self.faults.corrupted_replica),
         ] {
-            check_range(key, index.unwrap_or(0), 0..=REPLICA_COUNT - 1)?;
+            check_range(key, index.unwrap_or(0), 0..=replica_count.saturating_sub(1))?;
         }
         if self.faults.down_replica.is_some() {
             // The loss of a second replica's state is outside the fault model.

@@ -26,6 +26,10 @@ pub struct ClusterSettings {
     pub min_member_count: Option<u32>,
     /// The bound on an update's Euclidean norm. Honest phones stay within it.
     pub norm_bound: Option<u64>,
+    /// Makes the task one of rotated floats with this level, instead of integers.
+    pub float_level: Option<u32>,
+    /// The number of enclave replicas: 4 or 6.
+    pub replica_count: Option<usize>,
     /// The length of a round.
     pub round_seconds: Option<u32>,
     /// Closes each round once every phone has its verdict or has dropped out. With a long round, a
@@ -228,20 +232,25 @@ impl Default for MisbehavingPhones {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FaultyPhones {
-    /// Masks with a key that is not the one that it encapsulated.
+    /// Masks with a key that its seeds do not give.
     pub wrong_key_share: f64,
     /// Flips one bit of its masked update before it hashes and signs it.
     pub flipped_bit_share: f64,
-    /// Signs the commitment of another update.
+    /// Commits to another update than the one that it proves.
     pub wrong_commitment_share: f64,
-    /// Sends a wrong hash of its masked update, and signs the commitment of that hash.
-    pub wrong_hash_share: f64,
-    /// Adds noise of four times the permitted norm.
+    /// Sends a proof with a wrong opening, which only the replicas' group equations contradict.
+    #[serde(alias = "wrong_hash_share")]
+    pub wrong_opening_share: f64,
+    /// Sends a proof that contradicts one of its seeds.
+    pub wrong_seed_share: f64,
+    /// Adds noise beyond the permitted norm.
     pub oversized_noise_share: f64,
-    /// Sends an update of three times the permitted norm.
+    /// Sends an update beyond the permitted norm.
     pub oversized_norm_share: f64,
     /// Sends a valid upload that names another model than the round's.
     pub wrong_model_share: f64,
+    /// Gives one replica no envelope with its seeds. The service must repair and accept the upload.
+    pub damaged_envelope_share: f64,
 }
 
 impl FaultyPhones {
@@ -250,7 +259,8 @@ impl FaultyPhones {
         self.wrong_key_share
             + self.flipped_bit_share
             + self.wrong_commitment_share
-            + self.wrong_hash_share
+            + self.wrong_opening_share
+ + self.wrong_seed_share + self.damaged_envelope_share
             + self.oversized_noise_share
             + self.oversized_norm_share
             + self.wrong_model_share
@@ -261,9 +271,9 @@ impl FaultyPhones {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Downloads {
-    /// The share of members that download the outcome, their inclusion proof and the sum.
+    /// The share of members that check the result.
     pub member_share: f64,
-    /// The share of those that also open the commitment. The others check the sum's digest.
+    /// The share of those that make the full check. The others make the routine check.
     pub verify_share: f64,
     /// Downloads start uniformly over this share of a round's length, once the result exists.
     pub window_share: f64,
@@ -288,6 +298,11 @@ pub struct GeneratorSettings {
     /// stricter check; turn it on for large rounds. See `journal/load-generator.md`.
     #[serde(alias = "reuse_commitments")]
     pub reuse_segments: bool,
+    /// Proves a round's large combined uploads while it awaits its model, which leaves the host's
+    /// cores to the service during the round. It is off by default because the rounds then have
+    /// pauses between them; turn it on for full-size rounds on one host. See
+    /// `journal/load-generator.md`.
+    pub prove_ahead: bool,
     /// The share of phones, among those with no scripted dropout or retry, whose upload the
     /// client library prepares. The others are prepared in pooled memory.
     pub unmodified_share: f64,
@@ -323,6 +338,7 @@ impl Default for GeneratorSettings {
     fn default() -> Self {
         Self {
             reuse_segments: false,
+            prove_ahead: false,
             unmodified_share: 0.02,
             max_buffer_bytes: 4_000_000_000,
             max_active_phones: 7_500,
