@@ -2,59 +2,49 @@
 //! for the enclave.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use onesum_protocol::api::encode_base64;
-use onesum_protocol::{
-    Announcement, DESCRIPTOR_LOOKAHEAD, EnclaveIdentity, Round, RoundNumber, Trust,
-};
+use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Round, RoundNumber};
 use onesum_quorum::Quorum;
-use onesum_state::ledger::{Head, LedgerView, read_announcement, read_ratchet_id};
+use onesum_state::ledger::{Head, LedgerTrust, LedgerView, read_announcement};
+use onesum_state::recovery::record_log_state;
 use onesum_state::retry::FailureLog;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
-use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::lease::{Lease, record_progress};
-use crate::probes::ReplicaProbe;
+use crate::replica_probe::ReplicaProbe;
 
 /// A verified announcement.
 pub(crate) struct AnnouncedRound {
     pub round: Round,
     /// The announcement as the API serves it.
     pub encoded: String,
-    identities: Vec<EnclaveIdentity>,
+    announcement: Announcement,
 }
 
 /// The announcements of rounds without an outcome.
 pub(crate) struct Announcements {
-    trust: Trust,
+    trust: LedgerTrust,
     ledger: Arc<dyn Ledger>,
     quorum: Quorum,
     rounds: RwLock<BTreeMap<RoundNumber, Arc<AnnouncedRound>>>,
-    /// When this node learned that the epoch has announced a round, or for another reason gets no new ratchet.
-    first_announced_at: OnceLock<Instant>,
 }
 
 impl Announcements {
-    pub fn new(trust: Trust, ledger: Arc<dyn Ledger>, quorum: Quorum) -> Self {
+    pub fn new(trust: LedgerTrust, ledger: Arc<dyn Ledger>, quorum: Quorum) -> Self {
         Self {
             trust,
             ledger,
             quorum,
             rounds: RwLock::default(),
-            first_announced_at: OnceLock::new(),
         }
     }
 
     pub fn get(&self, round: RoundNumber) -> Option<Arc<AnnouncedRound>> {
         self.rounds.read().get(&round).cloned()
-    }
-
-    /// Whether this node knew before `instant` that the epoch gets no new ratchet.
-    pub fn has_announced_before(&self, instant: Instant) -> bool {
-        (self.first_announced_at.get()).is_some_and(|announced_at| *announced_at < instant)
     }
 
     /// Returns the announcement of `round` from memory, the ledger or the enclave.
@@ -69,85 +59,40 @@ impl Announcements {
         }
     }
 
-    /// Has the replicas generate the epoch's ratchet, unless the ledger forbids that.
-    /// Replicas that all lost their disks would otherwise give an announced round a second key.
-    pub async fn generate_ratchet(&self, head: &Head) -> Result<()> {
-        if !self.check_permission(head).await? {
-            return Ok(());
-        }
-        if let Some(certificate) = head.last_certificate() {
-            self.quorum.observe_outcome(certificate);
-        }
-        Ok(self.quorum.generate_ratchet().await?)
-    }
-
-    /// Returns whether the ledger permits a generation. Each replica also needs its own permit.
-    async fn check_permission(&self, head: &Head) -> Result<bool> {
-        let is_permitted = self.first_announced_at.get().is_none()
-            && head.ratchet.is_none()
-            && !self.has_announced_round(head).await?;
-        if !is_permitted {
-            self.first_announced_at.get_or_init(Instant::now);
-        }
-        Ok(is_permitted)
-    }
-
-    /// Binds this node's calls to the ledger's ratchet, which it records first if the ledger has none.
-    /// Returns `false` if `head` is too old for that.
-    async fn bind_ratchet(&self, head: &Head) -> Result<bool> {
-        let mut ratchet_id = head.ratchet.as_ref().map(|record| record.value.0);
-        if ratchet_id.is_none() {
-            let record = head.build_ratchet_record(self.quorum.fetch_ratchet_id().await?);
-            let _read_back = self.ledger.commit(record).await?;
-            ratchet_id = read_ratchet_id(&*self.ledger).await?;
-        }
-        Ok(ratchet_id
-            .inspect(|id| self.quorum.require_ratchet(*id))
-            .is_some())
-    }
-
-    async fn has_announced_round(&self, head: &Head) -> Result<bool> {
-        let task = &self.trust.task;
-        let first_round = task.parameters().first_round;
-        if head.pending_round() > first_round {
-            return Ok(true);
-        }
-        for offset in 0..DESCRIPTOR_LOOKAHEAD {
-            let round = first_round.advance_by(offset);
-            if let Some(announcement) = read_announcement(&*self.ledger, round).await?
-                && announcement.certificate.statement.task_digest == task.digest()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// After each probe, replaces the announcements that attest a binary which a replica no longer runs.
-    /// A round's descriptor stays the same. Runs until a fatal error.
-    pub async fn follow_upgrades(
+    /// After each probe, replaces the announcements that a join or a link has outdated. A round's
+    /// descriptor stays the same. Runs until a fatal error.
+    pub async fn follow_membership(
         &self,
         probe: &ReplicaProbe,
         view: &LedgerView,
         failures: &FailureLog,
     ) -> Result<()> {
-        let mut report = None;
+        let mut previous = None;
         loop {
-            report = Some(probe.wait_for_report(report.as_ref()).await);
+            let report = probe.wait_for_report(previous.as_ref()).await;
             let head = view.wait_for(|_| true).await;
-            if let Err(error) = self.replace_outdated_announcements(&head).await {
+            if report.has_quorum()
+                && let Err(error) = self.replace_outdated_announcements(&head).await
+            {
                 failures.back_off("announce", error).await?;
             }
+            previous = Some(report);
         }
     }
 
+    /// The open round comes first, since devices wait for it.
     async fn replace_outdated_announcements(&self, head: &Head) -> Result<()> {
         let is_outdated = |round| {
-            self.get(round).is_some_and(|announced| {
-                (announced.identities.iter()).any(|identity| self.quorum.has_other_binary(identity))
-            })
+            (self.get(round))
+                .is_some_and(|held| self.quorum.is_announcement_outdated(&held.announcement))
         };
-        for round in (0..DESCRIPTOR_LOOKAHEAD).map(|offset| head.open_round().advance_by(offset)) {
+        let end = head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD);
+        let closed = head.pending_round().0..head.open_round().min(end).0;
+        for round in (head.open_round().0..end.0).chain(closed).map(RoundNumber) {
+            // Another node may have replaced it.
+            if is_outdated(round) {
+                self.read_stored_announcement(head, round).await?;
+            }
             if is_outdated(round) {
                 self.fetch_announcement(head, round).await?;
             }
@@ -161,11 +106,16 @@ impl Announcements {
         head: &Head,
         round: RoundNumber,
     ) -> Result<Arc<AnnouncedRound>> {
+        let links = self.trust.bind_quorum(&self.quorum)?;
         let announcement = self.quorum.fetch_announcement(round).await?;
+        if Some(announcement.certificate.link_digest) != links.trust.task.link_digest() {
+            // A device that gets the announcement asks any node for its link.
+            record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
+        }
         let put = head.build_announcement(round, &announcement);
         // A conflict leaves the ledger without it. A node that needs it then asks the enclave.
         let _ = self.ledger.commit(put).await?;
-        self.remember_announcement(head, &announcement)
+        self.remember_announcement(head, announcement)
     }
 
     async fn read_announcement(
@@ -173,33 +123,31 @@ impl Announcements {
         head: &Head,
         round: RoundNumber,
     ) -> Result<Option<Arc<AnnouncedRound>>> {
-        if let Some(announced) = self.get(round) {
-            return Ok(Some(announced));
+        match self.get(round) {
+            Some(announced) => Ok(Some(announced)),
+            None => self.read_stored_announcement(head, round).await,
         }
-        let Some(announcement) = read_announcement(&*self.ledger, round).await? else {
-            return Ok(None);
-        };
-        // One that names an enclave binary which has since left the trust file is fetched again.
-        Ok(self.remember_announcement(head, &announcement).ok())
+    }
+
+    async fn read_stored_announcement(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Option<Arc<AnnouncedRound>>> {
+        let stored = read_announcement(&*self.ledger, round).await?;
+        // One under an earlier link does not verify, and is fetched again.
+        Ok(stored.and_then(|announcement| self.remember_announcement(head, announcement).ok()))
     }
 
     fn remember_announcement(
         &self,
         head: &Head,
-        announcement: &Announcement,
+        announcement: Announcement,
     ) -> Result<Arc<AnnouncedRound>> {
-        let round = announcement.verify(&self.trust)?;
-        if round.task().digest() == self.trust.task.digest() {
-            self.first_announced_at.get_or_init(Instant::now);
-        }
         let announced = Arc::new(AnnouncedRound {
-            round,
-            encoded: encode_base64(announcement),
-            identities: (announcement
-                .identities
-                .iter()
-                .map(|signed| signed.statement))
-            .collect(),
+            round: announcement.verify(&self.trust.get())?,
+            encoded: encode_base64(&announcement),
+            announcement,
         });
         let mut announcements = self.rounds.write();
         announcements.retain(|&round, _| round >= head.pending_round());
@@ -219,12 +167,6 @@ pub(crate) struct Announcer {
 impl Announcer {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        // Every node, and not only the lease's holder, must report replicas that get no ratchet as lost.
-        let head = self.view.wait_for(|_| true).await;
-        let check_permission = || self.announcements.check_permission(&head);
-        self.failures
-            .retry_step("announce", check_permission)
-            .await?;
         loop {
             (self
                 .view
@@ -265,13 +207,8 @@ impl Announcer {
             {
                 continue;
             }
-            announcements.generate_ratchet(&head).await?;
-            if announcements.bind_ratchet(&head).await? {
-                announcements.fetch_announcement(&head, round).await?;
-                record_progress();
-            } else {
-                self.view.refresh().await?;
-            }
+            announcements.fetch_announcement(&head, round).await?;
+            record_progress();
         }
         Ok(())
     }
@@ -284,9 +221,9 @@ impl Announcer {
 
     fn find_unannounced_round(&self, head: &Head) -> Option<RoundNumber> {
         let end = head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD);
-        // `onesum close` can pass the lookahead, and only an announcement begins the generation.
+        // `onesum close` can pass the lookahead.
         (head.open_round().0.min(end.0 - 1)..end.0)
             .map(RoundNumber)
-            .find(|&round| self.announcements.get(round).is_none())
+            .find(|&round| head.links.has_epoch_link() && self.announcements.get(round).is_none())
     }
 }

@@ -30,7 +30,7 @@ impl CheckIns {
         let head = self.view.head().ok_or(Unready::Starting)?;
         let models = head.models.range(head.pending_round()..);
         let reply = CheckInReply {
-            task_digest: head.schedule.value.task_digest,
+            task_digest: head.trust.task.digest(),
             has_models: self.has_models,
             round_duration_ms: head.get_round_duration().as_millis() as u64,
             pending_round: head.pending_round(),

@@ -6,17 +6,14 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{Digest, Entry, QUORUM_SIZE};
+use onesum_protocol::{Digest, Entry};
 use onesum_quorum::Quorum;
 use onesum_state::ledger::{Head, LedgerView, UnconfirmedStart};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::error::Result;
-use crate::probes::{ReplicaProbe, ReplicaReport};
-
-/// This many replicas include a member of every quorum, and one that is not faulty.
-const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;
+use crate::replica_probe::{ReplicaProbe, ReplicaReport};
 
 /// Why the task decides no round while the ledger has an [`UnconfirmedStart`].
 pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted or were upgraded, and cannot tell that from a reverted snapshot; results wait until min_member_count devices have confirmed the open round, or uploaded, which does not suffice if the ledger has lost receipts. If no replica's disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
@@ -31,7 +28,7 @@ pub(crate) struct StateConfirmer {
 }
 
 impl StateConfirmer {
-    /// Returns once three replicas are confirmed, or the view delays decisions.
+    /// Returns once a quorum of replicas is confirmed, or the view delays decisions.
     pub async fn check_replicas(&self) -> Result<()> {
         let mut report = self.replica_probe.wait_for_report(None).await;
         loop {
@@ -55,7 +52,7 @@ impl StateConfirmer {
 
     /// Returns whether the view now agrees with `report`.
     async fn check_report(&self, report: &ReplicaReport) -> Result<bool> {
-        if report.count_working_replicas() < QUORUM_SIZE {
+        if !report.has_quorum() {
             return Ok(false);
         }
         let (mut confirmed, mut starts) = (Vec::new(), Vec::new());
@@ -66,7 +63,7 @@ impl StateConfirmer {
                 Err(_) => {}
             }
         }
-        if confirmed.len() < INTERSECTING_COUNT {
+        if confirmed.len() < self.quorum.peer_count() {
             return self.count_devices(report, &starts).await;
         }
         let mut confirmed_count = confirmed.len();
@@ -76,7 +73,7 @@ impl StateConfirmer {
                 Err(error) => self.failures.report_failure("confirm", &error),
             }
         }
-        if confirmed_count < QUORUM_SIZE {
+        if confirmed_count < report.quorum_size {
             return Ok(false);
         }
         let head = self.view.wait_for(|_| true).await;
@@ -101,7 +98,7 @@ impl StateConfirmer {
         let is_current = |recorded: &&UnconfirmedStart| {
             let new_starts =
                 (starts.iter()).filter(|(_, start)| !recorded.replica_starts.contains(start));
-            report.count_working_replicas() - new_starts.count() >= INTERSECTING_COUNT
+            report.count_working_replicas() - new_starts.count() >= self.quorum.peer_count()
         };
         if let Some(recorded) = recorded.filter(is_current) {
             // No receipt of a lost round shows whether the replicas were reverted together with the ledger.
@@ -145,13 +142,13 @@ impl StateConfirmer {
     }
 }
 
-/// Returns once fresh replies show that two replicas are confirmed. The ledger's [`UnconfirmedStart`] can
+/// Returns once fresh replies show that every quorum has a confirmed replica. The ledger's [`UnconfirmedStart`] can
 /// lag behind a reboot by a probe, if the aggregators kept running.
 pub(crate) async fn wait_for_confirmed_replicas(quorum: &Quorum) -> Result<()> {
     loop {
-        let states = quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let states = quorum.fetch_replica_states(quorum.quorum_size()).await?;
         let confirmed = (states.iter()).filter(|(_, state)| state.unconfirmed_start.is_none());
-        if confirmed.count() >= INTERSECTING_COUNT {
+        if confirmed.count() >= quorum.peer_count() {
             return Ok(());
         }
         tokio::time::sleep(RETRY_INTERVAL).await;

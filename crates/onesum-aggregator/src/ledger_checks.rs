@@ -4,7 +4,7 @@
 //! something is absent only after a comparison that began during the request. Concurrent requests
 //! share one.
 
-use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
+use onesum_quorum::Quorum;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -29,10 +29,10 @@ struct SharedCheck {
 
 impl Absence {
     /// How many replicas the comparison needs.
-    pub fn get_replica_count(self) -> usize {
+    pub fn get_replica_count(self, quorum: &Quorum) -> usize {
         match self {
-            Self::Outcome => REPLICA_COUNT - QUORUM_SIZE + 1,
-            Self::Record => QUORUM_SIZE,
+            Self::Outcome => quorum.peer_count(),
+            Self::Record => quorum.quorum_size(),
         }
     }
 }

@@ -19,6 +19,7 @@
 //! | `readiness` | Whether an upload can expect a receipt. |
 //! | `finalize` | From a closed round to its certified outcome. |
 //! | `confirmation` | Delays decisions after a reboot of the replicas' hosts. |
+//! | `link_completer` | Completes a pending genesis, recovery or roster change. |
 //! | `recovery` | Brings a restored ledger up to what the replicas hold. |
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
@@ -41,6 +42,7 @@ mod jitter;
 mod lease;
 mod ledger_checks;
 mod lifecycle;
+mod link_completer;
 mod maintenance;
 mod memory;
 mod metrics;
@@ -50,6 +52,7 @@ mod parts;
 mod probes;
 mod readiness;
 mod recovery;
+mod replica_probe;
 mod request_error;
 mod results;
 mod round;

@@ -54,40 +54,32 @@ pub(crate) enum Unready {
         "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it and restart the aggregator"
     )]
     SpillFailing,
-    #[error("the aggregator reaches fewer than three working enclave replicas")]
+    #[error("the aggregator reaches no quorum of working enclave replicas")]
     ReplicasUnreachable,
     #[error(
-        "the task is halted: {0} of the 4 enclave replicas have no state, because their disks were lost, or restored from a copy; put the original disks back, or run `onesum recover`"
+        "the task is halted: {0} enclave replicas are no members of the log, because their disks were lost or restored from a copy, and too few members remain to admit them; put the original disks back, or run `onesum recover`"
     )]
     QuorumLost(usize),
-    #[error(
-        "the task is halted: the enclave replicas hold another ratchet than the ledger records; use the ledger with which they ran, or run `onesum recover`"
-    )]
-    OtherRatchet,
-    #[error(
-        "{0} enclave replicas started without their state, and do not admit each other. If two were replaced, stop their old processes, create the file predecessor.stopped in the state_directory of one, and restart it; otherwise run `onesum recover`"
-    )]
-    ReplicasNotAdmitted(usize),
     #[error(
         "the task is halted: {0} enclave replicas run on states that other hosts have since replaced; start the replicas on their latest hosts, or run `onesum recover`"
     )]
     ReplicasReplaced(usize),
     #[error(
-        "the enclave replicas have yet to generate their ratchet, which needs all of them up once"
+        "the task is halted: the enclave replicas hold another chain of links than the ledger, because they serve another ledger, or one of the two was restored; correct `ledger` and `enclave_urls`, or run `onesum recover`"
     )]
-    AwaitingRatchet,
+    OtherChain,
+    #[error(
+        "the enclave replicas have yet to sign the genesis, which needs all of them up once, each with its permit; if one has lost its disk or its permit since `onesum init` or `onesum migrate`, run `onesum recover`"
+    )]
+    AwaitingGenesis,
+    #[error(
+        "the enclave replicas have yet to sign the ledger's recovery; if `onesum recover` is waiting for them, run `onesum permit` on their hosts; if one has lost its state since, run `onesum recover` again and permit only its new request; otherwise correct `ledger` and `enclave_urls`"
+    )]
+    AwaitingRecovery,
     #[error(
         "the task is halted: the enclave replicas lack or contradict a certificate from a device, a backup, a store or the ledger, or lack a device's receipt, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,
-    #[error(
-        "the enclave replicas are in an earlier epoch than the ledger; if `onesum recover` is waiting for them, run `onesum permit` on their hosts; if they have lost their state since, the task is halted, so run `onesum recover` and permit only its new epoch; otherwise correct `ledger` and `enclave_urls`"
-    )]
-    EpochNotPermitted,
-    #[error(
-        "the task is halted: enclave replicas are in an epoch that the last recovery did not know of, because the ledger and the authority's directory were restored; run `onesum recover` again"
-    )]
-    EpochForked,
     #[error("the enclave has not announced the open round")]
     NotAnnounced,
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{AssignmentError, ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
-use onesum_state::ledger::{Head, LedgerView};
+use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_state::ledger::{Head, LedgerTrust, LedgerView};
 use onesum_state::recovery::LedgerMarks;
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
 use onesum_storage::Ledger;
@@ -22,7 +22,7 @@ use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::Archive;
 
 pub(crate) struct Models {
-    pub trust: Trust,
+    pub trust: LedgerTrust,
     pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
     pub ledger_checks: Arc<LedgerChecks>,
@@ -33,7 +33,7 @@ pub(crate) struct Models {
 }
 
 impl Models {
-    /// Returns once the ledger and three replicas hold the assignment. It can be repeated.
+    /// Returns once the ledger and a quorum of replicas hold the assignment. It can be repeated.
     pub async fn assign_model(&self, signed: &Signed<ModelAssignment>) -> RequestResult<()> {
         let assignment = async {
             self.check_assignment(signed).await?;
@@ -57,7 +57,7 @@ impl Models {
         self.check_model(round, model, stored).await?;
         if !head.retention.is_expired(round) {
             self.files
-                .store_file(&self.trust, round, model, size, frames)
+                .store_file(&head.trust, round, model, size, frames)
                 .await?;
         }
         self.commit_assignment(&signed.statement).await
@@ -91,14 +91,14 @@ impl Models {
 
     /// Returns a current head.
     async fn check_assignment(&self, signed: &Signed<ModelAssignment>) -> RequestResult<Arc<Head>> {
-        let verdict = match signed.verify_assignment(&self.trust) {
-            // An assignment signs the epoch, and only the ledger shows that this node has the latest.
-            verdict @ (Ok(_) | Err(AssignmentError::WrongTask)) => verdict,
-            Err(error) => return Err(Problem::from(error).into()),
-        };
+        // The chain of a migrated task says which digest an assignment names.
+        self.readiness.check_started()?;
+        let round = (signed
+            .verify_assignment(&self.trust.get())
+            .map_err(Problem::from)?)
+        .round;
         self.check_ledger().await?;
         let head = apply_storage_timeout(self.view.refresh()).await??;
-        let round = verdict.map_err(Problem::from)?.round;
         let open_round = head.open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(
@@ -132,6 +132,7 @@ impl Models {
             stored = match outcome.map_err(RequestError::from) {
                 Ok(outcome) => (outcome.outcome().model_digest == model).then_some(model),
                 // The trainer's only way forward from a round without a certificate is a later round.
+                Err(error) if error.problem.code == ErrorCode::RoundInGap => return Err(error),
                 Err(error) if !error.problem.retry => None,
                 Err(error) => return Err(error),
             };

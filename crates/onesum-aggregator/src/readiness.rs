@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
-use onesum_quorum::{Refusal, ReplicaError};
+use onesum_quorum::ReplicaError;
 use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
 use crate::lifecycle::{Lifecycle, Unready};
-use crate::probes::{ReplicaProbe, StoreProbe};
+use crate::probes::StoreProbe;
+use crate::replica_probe::{ReplicaProbe, ReplicaReport};
 use crate::request_error::{RequestResult, StorageBudget};
 use onesum_state::LedgerMismatch;
 
@@ -72,60 +72,30 @@ impl Readiness {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);
         }
-        if (self.view.head()).is_some_and(|head| head.rollback.is_some()) {
+        let head = self.view.head();
+        let awaits_recovery = head
+            .as_ref()
+            .is_some_and(|head| head.links.awaits_recovery());
+        if !awaits_recovery && head.as_ref().is_some_and(|head| head.rollback.is_some()) {
             return Err(Unready::RolledBack);
         }
         if let Some(absence) = self.view.explain_absence() {
             return Err(Unready::LedgerMismatch(absence));
         }
         let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
-        if replicas.has_later_epoch() {
+        if replicas.has_later_epoch {
             return Err(Unready::LedgerMismatch(LedgerMismatch::LostEpoch));
         }
-        let mut empty_count = replicas.count_replicas_with(&ReplicaError::Empty);
-        let mut waiting_count = replicas.count_replicas_with(&ReplicaError::AwaitsGeneration);
-        // A replica cannot tell a lost disk from a new one, but the ledger can.
-        if self.announcements.has_announced_before(replicas.started_at) {
-            empty_count += std::mem::take(&mut waiting_count);
+        if awaits_recovery {
+            return Err(Unready::AwaitingRecovery);
         }
-        if empty_count >= QUORUM_SIZE {
-            return Err(Unready::QuorumLost(empty_count));
-        }
-        let is_forked =
-            |error: &_| matches!(error, &ReplicaError::Refused(Refusal::InvalidEpoch(_)));
-        if replicas.count_working_replicas() < QUORUM_SIZE && replicas.list_errors().any(is_forked)
-        {
-            return Err(Unready::EpochForked);
-        }
-        let is_blocking = |count| count > REPLICA_COUNT - QUORUM_SIZE;
-        if is_blocking(replicas.count_replicas_with(&Refusal::OtherRatchet.into())) {
-            return Err(Unready::OtherRatchet);
-        }
-        if replicas.count_working_replicas() < QUORUM_SIZE
-            && replicas.count_replicas_with(&Refusal::NotPermitted.into()) > 0
-        {
-            return Err(Unready::EpochNotPermitted);
-        }
-        let replaced_count = replicas.count_replicas_with(&ReplicaError::Replaced);
-        let unadmitted_count = replicas.count_replicas_with(&ReplicaError::NotAdmitted);
-        if replaced_count > 0 && is_blocking(replaced_count + unadmitted_count) {
-            return Err(Unready::ReplicasReplaced(replaced_count));
-        }
-        // While a replica is unreachable, its return may admit the others.
-        let unregistered_count = replicas.count_replicas_with(&Refusal::NotRegistered.into());
-        if is_blocking(unadmitted_count)
-            && unadmitted_count + unregistered_count == replicas.list_errors().count()
-        {
-            return Err(Unready::ReplicasNotAdmitted(unadmitted_count));
-        }
-        if waiting_count > 0 && replicas.count_working_replicas() == 0 {
-            // An aggregator starts the generation, which needs the ledger.
+        let head = head.ok_or(Unready::LedgerUnreachable)?;
+        if !head.links.has_epoch_link() && head.links.pending.is_some() {
+            // An aggregator completes the genesis, which needs the ledger.
             self.get_current_head()?;
-            return Err(Unready::AwaitingRatchet);
+            return Err(Unready::AwaitingGenesis);
         }
-        if replicas.count_working_replicas() < QUORUM_SIZE {
-            return Err(Unready::ReplicasUnreachable);
-        }
+        check_replicas(&replicas, &head)?;
         if !self.lifecycle.is_started() {
             if let Some(mismatch) = self.lifecycle.ledger_mismatch.lock().clone() {
                 return Err(Unready::LedgerMismatch(mismatch));
@@ -156,4 +126,30 @@ impl Readiness {
             .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)
             .ok_or(Unready::LedgerUnreachable)
     }
+}
+
+/// Fails unless a quorum of the replicas in `report` works, and says whether only an operator can change that.
+fn check_replicas(report: &ReplicaReport, head: &Head) -> Result<(), Unready> {
+    if report.has_quorum() {
+        return Ok(());
+    }
+    // A probe follows the link that this one has missed.
+    if !report.is_bound
+        && (head.links.has_epoch_link() || report.count_working_replicas() >= report.quorum_size)
+    {
+        return Err(Unready::Starting);
+    }
+    let count = |error| report.count_replicas_with(&error);
+    let outsider_count = count(ReplicaError::NotMember) + count(ReplicaError::AwaitsGenesis);
+    let (replaced_count, forked_count) = (
+        count(ReplicaError::Replaced),
+        count(ReplicaError::OtherHistory),
+    );
+    let is_blocked = outsider_count + replaced_count + forked_count > report.count_spare_replicas();
+    Err(match (forked_count, replaced_count) {
+        _ if !is_blocked => Unready::ReplicasUnreachable,
+        (1.., _) => Unready::OtherChain,
+        (0, 1..) => Unready::ReplicasReplaced(replaced_count),
+        (0, 0) => Unready::QuorumLost(outsider_count),
+    })
 }

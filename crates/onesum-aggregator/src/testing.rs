@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::{RoundNumber, Trust};
 use onesum_state::error::Result;
-use onesum_state::ledger::{Clock, Head, load_epochs};
+use onesum_state::ledger::{Clock, Head, LedgerTrust};
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::round::get_deadline_ms;
@@ -71,7 +71,6 @@ impl RoundControl {
     }
 
     async fn read_head(&self) -> Result<Head> {
-        let trust = load_epochs(&*self.ledger, &self.trust).await?;
-        Head::read_required(&*self.ledger, &trust.task).await
+        Head::read_required(&*self.ledger, &LedgerTrust::new(self.trust.clone())).await
     }
 }

@@ -1,8 +1,6 @@
 //! Failures to read the shared state, or to compare it with the replicas.
 
-use onesum_protocol::{
-    DecodeError, Digest, EpochError, PublicKey, RoundNumber, VerificationError,
-};
+use onesum_protocol::{DecodeError, Digest, EpochError, PublicKey, RoundNumber, VerificationError};
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError, LedgerId};
 use onesum_transport::TransportError;

@@ -3,7 +3,6 @@
 mod appender;
 mod certifier;
 mod committer;
-mod confirmations;
 mod pacing;
 mod persister;
 mod progress;

@@ -17,8 +17,8 @@ use super::reply::{NO_STORE, read_request_body, reject_request};
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::request_error::{RequestResult, apply_storage_timeout};
 
-/// More than a witness with the longest chain has.
-const MAX_BODY_BYTES: usize = 48 << 10;
+/// More than a witness with 200 links has.
+const MAX_BODY_BYTES: usize = 512 << 10;
 
 /// More than a confirmation has.
 const MAX_CONFIRMATION_BYTES: usize = 256;

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{DeviceConfirmation, DeviceId, Digest, EntryError, Task};
+use onesum_protocol::{DeviceConfirmation, DeviceId, Digest, EntryError};
 use onesum_runtime::run_blocking;
 use onesum_state::ledger::{Head, LedgerView, Revocations};
 use onesum_storage::{CommitStatus, Ledger};
@@ -18,7 +18,6 @@ use crate::request_error::{RequestError, RequestResult};
 const MAX_BATCH_LENGTH: usize = 2_048;
 
 pub(crate) struct DeviceConfirmations {
-    pub task: Task,
     pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
     pub revocations: Arc<Revocations>,
@@ -36,7 +35,7 @@ impl DeviceConfirmations {
         if head.find_confirmation_nonce() != Some(nonce) || head.rollback.is_some() {
             return Ok(());
         }
-        let task = self.task.clone();
+        let task = head.trust.task.clone();
         let device_id = run_blocking(move || confirmation.verify(&task))
             .await
             .map_err(|error| match error {
@@ -68,7 +67,9 @@ impl DeviceConfirmations {
             .filter(|id| !recorded.contains(id))
             .take(MAX_BATCH_LENGTH)
             .collect();
-        if batch.is_empty() || recorded.len() >= self.task.parameters().min_member_count as usize {
+        if batch.is_empty()
+            || recorded.len() >= head.trust.task.parameters().min_member_count as usize
+        {
             return Ok(());
         }
         let write = head.build_confirmation_batch(nonce, &batch);

@@ -1,6 +1,6 @@
 //! Halts the epoch if, during the wait after a reboot, a device holds a receipt that the ledger lacks.
 //!
-//! A receipt is signed only after three replicas hold its watermark, and that watermark marks the round as
+//! A receipt is signed only after a quorum of replicas holds its watermark, and that watermark marks the round as
 //! lost in a ledger without the member. So if the round is not marked, the replicas were reverted too, and
 //! it may already have an outcome.
 //!
@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, LAST_RECEIPT_HEADER};
-use onesum_protocol::{Hashable, Receipt, ReceiptStatement, Trust, Witness};
+use onesum_protocol::{Hashable, Receipt, ReceiptStatement, Witness};
 use onesum_state::StateError;
 use onesum_state::ledger::LedgerView;
 use onesum_state::recovery::History;
@@ -22,7 +22,6 @@ use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult};
 
 pub(crate) struct ReceiptChecker {
-    pub trust: Trust,
     pub history: History,
     pub marks: Arc<LedgerMarks>,
     pub view: Arc<LedgerView>,
@@ -49,10 +48,12 @@ impl ReceiptChecker {
             return Ok(());
         }
         // The trust file may have been reverted too, so such a device does not count either.
-        receipt.verify_receipt(&self.trust).map_err(|error| {
-            let detail = format!("the {LAST_RECEIPT_HEADER} header is invalid: {error}");
-            RequestError::new(ErrorCode::InvalidSignature, detail)
-        })?;
+        receipt
+            .verify_receipt(&self.history.trust.get())
+            .map_err(|error| {
+                let detail = format!("the {LAST_RECEIPT_HEADER} header is invalid: {error}");
+                RequestError::new(ErrorCode::InvalidSignature, detail)
+            })?;
         tracing::error!(round = %statement.round, "the ledger and the replicas lack a device's receipt");
         self.history.halt_epoch(&Witness::default()).await?;
         let head = self.view.refresh().await?;
@@ -67,7 +68,7 @@ impl ReceiptChecker {
         let head = (self.view.head()).ok_or(StateError::RoundNotLoaded(round))?;
         if head.unconfirmed_start.is_none()
             || head.rollback.is_some()
-            || receipt.task_digest != self.trust.task.digest()
+            || receipt.task_digest != head.trust.task.digest()
             || round < head.pending_round()
             || head.lost_rounds.contains(&round)
         {

@@ -83,7 +83,7 @@ mod tests {
         let build_watermark = |&(round, indexes, is_final): &(u64, &[usize], bool)| {
             let members: Vec<Entry> = indexes.iter().map(|&index| entries[index]).collect();
             Watermark {
-                task_digest: fixture.trust.task.digest(),
+                task_id: fixture.trust.task.id(),
                 round: RoundNumber(round),
                 members: share_members(&members).read().to_set(),
                 exclusion: if is_final { Exclusion::All } else { exclusion },

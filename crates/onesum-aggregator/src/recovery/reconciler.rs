@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
+use onesum_protocol::{Certificate, Outcome};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
-use onesum_state::ledger::{Clock, Head, LedgerView};
-use onesum_state::recovery::{HeldMarks, LedgerMarks};
+use onesum_state::ledger::{Clock, Head, LedgerTrust, LedgerView};
+use onesum_state::recovery::{HeldMarks, LedgerMarks, record_log_state};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{CommitStatus, Ledger};
@@ -17,14 +17,14 @@ use crate::commit::is_authentic;
 use crate::error::{AggregatorError, Result};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
-use crate::probes::{ReplicaProbe, ReplicaReport};
+use crate::replica_probe::{ReplicaProbe, ReplicaReport};
 use crate::results::Archive;
 
 /// The shortest time between two comparisons for one kind of request. It bounds the replicas' load.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Reconciler {
-    pub trust: Trust,
+    pub trust: LedgerTrust,
     pub ledger: Arc<dyn Ledger>,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
@@ -49,8 +49,10 @@ impl Reconciler {
         let mut report = self.replica_probe.wait_for_report(None).await;
         loop {
             let attempt = async {
-                let (_, head) = self.reconcile_report(&report).await?;
-                if report.count_working_replicas() < QUORUM_SIZE {
+                let Some((_, head)) = self.reconcile_report(&report).await? else {
+                    return Ok(false);
+                };
+                if !report.has_quorum() {
                     return Ok(false);
                 }
                 self.marks.persist_head(&head).await?;
@@ -73,8 +75,10 @@ impl Reconciler {
         let mut report = self.replica_probe.wait_for_report(None).await;
         loop {
             let attempt = async {
-                let (evidence, head) = self.reconcile_report(&report).await?;
-                Ok(self.marks.repair_marks(&evidence.marks, &head).await?)
+                if let Some((evidence, head)) = self.reconcile_report(&report).await? {
+                    self.marks.repair_marks(&evidence.marks, &head).await?;
+                }
+                Ok(())
             };
             if let Err(error) = attempt.await {
                 self.handle_failure(error).await?;
@@ -94,10 +98,7 @@ impl Reconciler {
     async fn clear_contested_marks(&self) -> Result<()> {
         let mut report = self.replica_probe.wait_for_report(None).await;
         while !self.lifecycle.is_started() {
-            let states = (0..).zip(&report.states);
-            let marks = self.marks.collect_marks(
-                states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
-            );
+            let marks = self.marks.collect_marks(report.list_bound_states());
             if self.marks.has_contested_mark(&marks)
                 && let Some(head) = self.view.head()
                 && let Err(error) = self.marks.repair_marks(&marks, &head).await
@@ -114,10 +115,9 @@ impl Reconciler {
             self.ledger_checks.wait_for_request(absence).await;
             let started_at = Instant::now();
             let attempt = async {
-                let states = self
-                    .quorum
-                    .fetch_replica_states(absence.get_replica_count())
-                    .await?;
+                self.trust.bind_quorum(&self.quorum)?;
+                let replica_count = absence.get_replica_count(&self.quorum);
+                let states = self.quorum.fetch_replica_states(replica_count).await?;
                 let states = states.iter().map(|(index, state)| (*index, state));
                 self.reconcile_ledger(&self.collect_evidence(states)).await
             };
@@ -143,19 +143,26 @@ impl Reconciler {
         self.failures.back_off("reconcile", error).await
     }
 
-    async fn reconcile_report(&self, report: &ReplicaReport) -> Result<(Evidence, Arc<Head>)> {
+    /// Returns `None` if `report` is no evidence about the ledger.
+    async fn reconcile_report(
+        &self,
+        report: &ReplicaReport,
+    ) -> Result<Option<(Evidence, Arc<Head>)>> {
         // A new epoch has no mark that names the task's ledger, so only an operator moves one to it.
-        if report.has_later_epoch() {
+        if report.has_later_epoch {
             // This ends the process if the ledger has begun that epoch too.
             self.view.refresh().await?;
             return Err(LedgerMismatch::LostEpoch.into());
         }
-        let states = (0..).zip(&report.states);
-        let evidence = self.collect_evidence(
-            states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
-        );
+        if !report.is_bound {
+            return Ok(None);
+        }
+        let evidence = self.collect_evidence(report.list_bound_states());
         let head = self.reconcile_ledger(&evidence).await?;
-        Ok((evidence, head))
+        if self.quorum.get_trust().task.link_digest() != head.trust.task.link_digest() {
+            record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
+        }
+        Ok(Some((evidence, head)))
     }
 
     fn collect_evidence<'a>(
@@ -165,11 +172,11 @@ impl Reconciler {
         let marks = self.marks.collect_marks(states.clone());
         let keys = [
             self.marks.list_used_keys(&marks),
-            self.trust.receipt_keys.clone(),
+            self.trust.file().receipt_keys.clone(),
         ]
         .concat();
         let watermarks = (states.flat_map(|(_, state)| &state.watermarks))
-            .filter(|signed| is_authentic(signed, &keys, &self.trust.task));
+            .filter(|signed| is_authentic(signed, &keys, self.trust.root()));
         Evidence {
             last_outcome: self.quorum.get_last_outcome(),
             watermarks: watermarks.map(|signed| signed.statement).collect(),
@@ -242,10 +249,11 @@ impl Reconciler {
             Some(certificate) if plan.pending_round > head.pending_round() => {
                 // It may come from one replica, or from a relay of this node that has not finished.
                 self.quorum.relay_outcome(certificate).await?;
+                record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
                 if let Some(replaced) = head.last_certificate() {
                     self.archive.store_certificate(replaced).await?;
                 }
-                // Another three replicas may have signed the copy that has been served.
+                // Another quorum may have signed the copy that has been served.
                 let archived = self
                     .archive
                     .find_certificate(certificate.statement.round())

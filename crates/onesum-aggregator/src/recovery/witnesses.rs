@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{EpochChain, Hashable, Trust, Witness};
+use onesum_protocol::{EpochChain, Hashable, Witness};
 use onesum_runtime::run_blocking;
 use onesum_state::ledger::{Head, LedgerView, ProcessId};
 use onesum_state::recovery::LedgerMarks;
-use onesum_state::recovery::{History, is_halted_by};
+use onesum_state::recovery::{History, has_unknown_link, is_halted_by, select_certificates};
 use onesum_state::retry::FailureLog;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -22,7 +22,6 @@ use crate::request_error::{RequestError, RequestResult};
 const STORE_SCAN_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(crate) struct WitnessChecker {
-    pub trust: Trust,
     pub process: ProcessId,
     pub history: History,
     pub marks: Arc<LedgerMarks>,
@@ -41,8 +40,7 @@ impl WitnessChecker {
         if !self.lifecycle.is_started() {
             return Err(Unready::LedgerUnchecked.into());
         }
-        self.view.refresh().await?;
-        Ok(self.trust.task.to_chain())
+        Ok(self.view.refresh().await?.trust.task.to_chain())
     }
 
     /// Returns once the deployment is known to include `witness`, or is durably halted.
@@ -55,7 +53,7 @@ impl WitnessChecker {
         if self.is_explained(&witness, &*self.view.wait_for(|_| true).await) {
             return Ok(());
         }
-        let trust = self.trust.clone();
+        let trust = self.history.trust.get();
         let witness = run_blocking(move || witness.verify(&trust).map(|_| witness))
             .await
             .map_err(|error| RequestError::new(ErrorCode::InvalidSignature, error))?;
@@ -73,7 +71,7 @@ impl WitnessChecker {
     /// Compares the ledger's certificate with the replicas. The view then shows any halt.
     pub async fn check_ledger_at_start(&self) -> Result<()> {
         let check = async || {
-            self.view.wait_for(|_| true).await;
+            (self.view.wait_for(|head| head.links.has_epoch_link())).await;
             self.history.check_ledger_certificate().await?;
             self.view.refresh().await.map(drop)
         };
@@ -96,7 +94,9 @@ impl WitnessChecker {
 
     async fn resolve_pending_witnesses(&self) -> Result<()> {
         loop {
-            (self.view.wait_for(|head| head.pending_witness.is_some())).await;
+            let is_due =
+                |head: &Head| head.pending_witness.is_some() && head.links.has_epoch_link();
+            self.view.wait_for(is_due).await;
             let resolve = async || {
                 self.history.resolve_pending_witness().await?;
                 self.view.refresh().await
@@ -118,7 +118,9 @@ impl WitnessChecker {
 
     /// Whether this node's memory shows that `witness`, authentic or not, changes nothing.
     fn is_explained(&self, witness: &Witness, head: &Head) -> bool {
-        let (outcome, descriptor) = self.history.select_statements(witness);
+        let (outcome, descriptor) = select_certificates(witness, &head.trust.task);
+        let outcome = outcome.map(|certificate| &certificate.statement);
+        let descriptor = descriptor.map(|certificate| &certificate.statement);
         let last = head.last_certificate().map(|last| &last.statement);
         let has_known_outcome = outcome.is_none_or(|outcome| {
             last.is_some_and(|last| last == outcome || last.previous_digest == outcome.digest())
@@ -128,7 +130,7 @@ impl WitnessChecker {
                 || (self.announcements.get(descriptor.round))
                     .is_some_and(|announced| announced.round.descriptor() == descriptor)
         });
-        (has_known_outcome && has_known_descriptor && !self.history.has_unknown_epoch(witness))
+        (has_known_outcome && has_known_descriptor && !has_unknown_link(witness, &head.trust.task))
             || is_halted_by(witness, head)
     }
 }

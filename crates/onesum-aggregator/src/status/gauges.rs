@@ -1,6 +1,6 @@
 //! The metrics that are read from the node's state when they are scraped.
 
-use onesum_protocol::api::Status;
+use onesum_protocol::api::{Membership, Status};
 use onesum_state::ledger::{Head, ProcessId};
 use prometheus::{Gauge, Opts, Registry};
 
@@ -83,6 +83,18 @@ pub(super) fn collect_gauges(
         "Spill space that holds bodies.",
         usage.spill_bytes as f64,
     );
+    add(
+        "onesum_pending_link",
+        "Whether the replicas have yet to sign a genesis, recovery or roster change.",
+        status.has_pending_link.into(),
+    );
+    if let Some(log_epoch) = status.log_epoch {
+        add(
+            "onesum_log_epoch",
+            "The number of joins, roster changes and recoveries since the genesis.",
+            log_epoch as f64,
+        );
+    }
     if let Some(version) = status.map_version {
         add(
             "onesum_cluster_map_version",
@@ -133,7 +145,7 @@ pub(super) fn collect_gauges(
         let labels = [("replica", index.to_string())];
         add_labelled(
             "onesum_replica_up",
-            "Whether an enclave replica can vote.",
+            "Whether an enclave replica can vote, and holds the seeds of the unfinished rounds.",
             &labels,
             replica.error.is_none().into(),
         );
@@ -145,12 +157,12 @@ pub(super) fn collect_gauges(
                 bytes as f64,
             );
         }
-        if let Some(export_count) = replica.ratchet_export_count {
+        if let Some(membership) = replica.membership {
             add_labelled(
-                "onesum_replica_ratchet_exports",
-                "How often a replica has given the ratchet to one that started empty.",
+                "onesum_replica_member",
+                "Whether a replica that answers is a member of the log.",
                 &labels,
-                export_count as f64,
+                matches!(membership, Membership::Member | Membership::Repairing).into(),
             );
         }
     }

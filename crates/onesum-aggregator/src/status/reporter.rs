@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
-use onesum_protocol::{ModelDigest, RoundNumber, Task};
-use onesum_state::ledger::{Head, LedgerView, ProcessId};
+use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_state::ledger::{Head, LedgerTrust, LedgerView, ProcessId};
 use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
@@ -18,8 +18,9 @@ use crate::ingest::{Admission, Staging};
 use crate::lifecycle::Unready;
 use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
-use crate::probes::{LedgerProbe, ReplicaProbe, StoreProbe};
+use crate::probes::{LedgerProbe, StoreProbe};
 use crate::readiness::Readiness;
+use crate::replica_probe::ReplicaProbe;
 use crate::results::Archive;
 use crate::round::{RoundTimer, get_deadline_ms};
 
@@ -33,7 +34,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct StatusReporter {
     pub name: String,
     pub process: ProcessId,
-    pub task: Task,
+    pub trust: LedgerTrust,
     pub has_models: bool,
     pub view: Arc<LedgerView>,
     pub readiness: Arc<Readiness>,
@@ -93,10 +94,14 @@ impl StatusReporter {
         Status {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
-            task_digest: self.task.root().digest(),
-            epoch: self.task.epoch_number(),
+            task_digest: self.trust.root().digest(),
+            epoch: self.trust.get().task.epoch_number(),
+            log_epoch: replicas.as_ref().and_then(|report| report.log_epoch),
+            has_pending_link: head
+                .as_ref()
+                .is_some_and(|head| head.links.pending.is_some()),
             map_version: head.as_ref().map(|head| head.map.value.version),
-            dimension: self.task.parameters().dimension,
+            dimension: self.trust.root().parameters().dimension,
             unready_reason: unready.as_ref().map(Unready::to_string),
             has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
             delay_reason: (head.as_ref())
@@ -137,7 +142,7 @@ impl StatusReporter {
                 abort_reason: verified.outcome().verdict.abort_reason(),
             })
         };
-        let rounds = (1..).map_while(|age| self.task.count_back(head.pending_round(), age));
+        let rounds = (1..).map_while(|age| head.trust.task.count_back(head.pending_round(), age));
         let loads: Vec<_> = rounds.take(outcome_count).map(load_status).collect();
         join_all(loads).await.into_iter().flatten().collect()
     }

@@ -171,7 +171,10 @@ pub async fn migrate_decisions(ledger: &dyn Ledger, head: &Head) -> Result<Optio
     let mut lineage = head.get_lineage();
     let current_version =
         DecisionVersion::from_command_count(head.pending_round(), lineage.commands.migrated_count);
-    let epoch_version = ledger.get(keys::LEGACY_EPOCHS).await?.map(|record| record.version);
+    let epoch_version = ledger
+        .get(keys::LEGACY_EPOCHS)
+        .await?
+        .map(|record| record.version);
     // Those builds left a reinstatement in place when they revoked the device again.
     let shards = map_shards(0..=u8::MAX, |first_byte| {
         read_device_records(ledger, first_byte)

@@ -74,7 +74,8 @@ impl Head {
         task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
     ) -> Transaction {
-        let mut transaction = self.require_same_witnesses(self.require_same_links(Transaction::new()));
+        let mut transaction =
+            self.require_same_witnesses(self.require_same_links(Transaction::new()));
         // No replica or device accepts an outcome under a link that the chain of `task` lacks.
         if (self.last_certificate()).is_some_and(|last| last.verify(task).is_err()) {
             transaction = transaction.delete(keys::OUTCOME);

@@ -279,8 +279,11 @@ impl Head {
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
             || self.map.value.version < other.map.value.version
-            || self.trust.task.links().len() < other.trust.task.links().len() && other.links.has_epoch_link()
-            || (self.rollback.is_none() && other.rollback.is_some() && !other.links.awaits_recovery())
+            || self.trust.task.links().len() < other.trust.task.links().len()
+                && other.links.has_epoch_link()
+            || (self.rollback.is_none()
+                && other.rollback.is_some()
+                && !other.links.awaits_recovery())
             || (other.models.range(self.pending_round()..))
                 .any(|(&round, model)| self.find_model(round) != Some(model.value.0))
     }

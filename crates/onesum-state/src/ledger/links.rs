@@ -6,7 +6,9 @@
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, EpochChain, Hashable, LinkKind, LinkProposal, Task, Trust};
+use onesum_protocol::{
+    Digest, Document, EpochChain, Hashable, LinkKind, LinkProposal, Task, Trust,
+};
 use onesum_quorum::{LinkRequest, Quorum};
 use onesum_storage::{Record, Version};
 use parking_lot::Mutex;
@@ -42,6 +44,13 @@ impl Links {
     /// Whether the pending request begins an epoch, so that the replicas may still be in the previous one.
     pub fn awaits_recovery(&self) -> bool {
         (self.pending.iter()).any(|request| begins_epoch(&request.to_proposal()))
+    }
+
+    /// Returns the `recovery_count` of the ledger's epoch. A pending request already counts.
+    pub fn count_recoveries(&self) -> u32 {
+        (self.pending.as_ref()).map_or(self.trust.task.recovery_count(), |request| {
+            request.to_proposal().recovery_count
+        })
     }
 
     /// Whether the chain has the genesis or recovery of the ledger's epoch. Until then, nothing that a
@@ -83,9 +92,7 @@ impl LedgerTrust {
 
     /// Returns the trust with the latest chain, or the file's until a head has been read.
     pub fn get(&self) -> Arc<Trust> {
-        Arc::clone(
-            (self.get_links().as_ref()).map_or(&self.0.file_trust, |links| &links.trust),
-        )
+        Arc::clone((self.get_links().as_ref()).map_or(&self.0.file_trust, |links| &links.trust))
     }
 
     /// Returns the latest links, once a head has been read.

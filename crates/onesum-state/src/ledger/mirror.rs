@@ -25,11 +25,7 @@ pub(crate) struct Mirror<'a> {
 }
 
 impl<'a> Mirror<'a> {
-    pub fn new(
-        trust: &'a LedgerTrust,
-        stores: &'a StoreSet,
-        view: &'a LedgerView,
-    ) -> Self {
+    pub fn new(trust: &'a LedgerTrust, stores: &'a StoreSet, view: &'a LedgerView) -> Self {
         Self {
             trust,
             stores,

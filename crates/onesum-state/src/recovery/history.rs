@@ -152,11 +152,15 @@ impl History {
             let Some(last) = state.certified().outcomes.get(&task.id()) else {
                 return Ok(true);
             };
-            let known = self.read_outcomes(descriptor.round, task, Some(last)).await?;
+            let known = self
+                .read_outcomes(descriptor.round, task, Some(last))
+                .await?;
             return Ok(descriptor.round > last.statement.round()
                 || known.iter().any(|known| known.descriptor != *descriptor));
         }
-        let known = self.read_outcomes(descriptor.round, task, last_outcome).await?;
+        let known = self
+            .read_outcomes(descriptor.round, task, last_outcome)
+            .await?;
         Ok(known.iter().any(|known| known.descriptor != *descriptor))
     }
 

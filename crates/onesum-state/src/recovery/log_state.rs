@@ -64,8 +64,7 @@ async fn plan_chain_change(
     }
     if compute_epoch_digest(&task, None) != head.links.epoch_digest {
         // The replicas are in an earlier epoch while a recovery is pending.
-        let pending_count = (head.links.pending.iter()).map(|one| one.to_proposal().recovery_count);
-        return match pending_count.max() > Some(task.recovery_count()) {
+        return match head.links.count_recoveries() > task.recovery_count() {
             true => Ok(None),
             false => Err(LedgerMismatch::LostEpoch.into()),
         };

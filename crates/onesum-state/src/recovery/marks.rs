@@ -204,8 +204,9 @@ impl LedgerMarks {
             let is_compared = marks.get(&replica_index) == Some(&held);
             let marked = self.open_mark(&held)?;
             // Only a quorum that is read after this mark can show that it is a forgery.
-            let needs_quorum =
-                held.is_some() && marked.is_none() && !(is_compared && marks.len() >= self.quorum.quorum_size());
+            let needs_quorum = held.is_some()
+                && marked.is_none()
+                && !(is_compared && marks.len() >= self.quorum.quorum_size());
             if needs_quorum {
                 marks.extend(self.fetch_marks().await?);
             }
@@ -434,7 +435,9 @@ async fn gather_quorum<T, F: Future<Output = Result<T>>>(
     quorum: &Quorum,
     call_replica: impl Fn(u8) -> F,
 ) -> Result<Vec<T>> {
-    let mut calls: FuturesUnordered<_> = (0..quorum.replica_count() as u8).map(call_replica).collect();
+    let mut calls: FuturesUnordered<_> = (0..quorum.replica_count() as u8)
+        .map(call_replica)
+        .collect();
     let (mut values, mut last_error) = (Vec::new(), None);
     while let Some(result) = calls.next().await {
         match result {
