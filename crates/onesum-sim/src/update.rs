@@ -276,6 +276,7 @@ mod tests {
         let value_type = ValueType::Floats {
             level: 2,
             scalar_count: 1,
+            scalar_bound: 1,
         };
         let task = build_task(250_001, |parameters| parameters.value_type = value_type);
         let (layout, source) = (task.layout(), UpdateSource::new(&task, 7));

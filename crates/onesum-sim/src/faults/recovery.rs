@@ -13,6 +13,7 @@ use onesum_cluster::Role;
 use onesum_enclave::message::{Reply, Request, Role as ReplicaRole};
 use onesum_protocol::{Digest, Document};
 use onesum_quorum::{HttpLink, ReplicaLink};
+use onesum_state::blobs::{BATCHES, CHECKPOINTS};
 use onesum_storage::StoreId;
 use onesum_transport::build_client;
 use tokio::time::{sleep, timeout};
@@ -86,7 +87,7 @@ impl Injector {
                 let copies = directories
                     .iter()
                     .filter(|directory| directory.join(path).exists());
-                let expected_count = match path.starts_with("checkpoints") {
+                let expected_count = match path.starts_with(CHECKPOINTS) || path.starts_with(BATCHES) {
                     true => CHECKPOINT_COPY_COUNT,
                     false => self.archive_store_count,
                 };

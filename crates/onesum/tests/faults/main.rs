@@ -5,6 +5,7 @@ mod support;
 
 use onesum_enclave::message::Reply;
 use onesum_launcher::{StateFile, get_memory_directory};
+use onesum_log::{Reply as LogReply, Response};
 use onesum_protocol::RoundNumber;
 use onesum_sim::checker::Promise;
 use onesum_sim::history::Event;
@@ -176,8 +177,9 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
             .count()
     };
     wait_until_async("a replica has given out a key", async || {
-        count_replies(|reply| matches!(reply, Reply::Key(_))) > 0
-            && count_replies(|reply| matches!(reply, Reply::Vote(_))) >= 3
+        let is_state_vote = |reply: &Reply| matches!(reply, Reply::Log(Response(Ok(LogReply::StateVote(_)))));
+        // Three votes on each of the second release and the second outcome.
+        count_replies(|reply| matches!(reply, Reply::Key { .. })) > 0 && count_replies(is_state_vote) >= 6
     })
     .await;
     cluster.start_all().unwrap();
