@@ -1,10 +1,10 @@
-//! Times each role of format 3 on one thread, and checks that each sum is exact:
-//! `cargo bench -p onesum-crypto --features format3 --bench format3 [-- ARGUMENTS]`.
+//! Times each role on one thread, and checks that each sum is exact:
+//! `cargo bench -p onesum-crypto --bench roles [-- ARGUMENTS]`.
 //!
 //! | Argument | Effect |
 //! |---|---|
 //! | `floats` | Clipped floats instead of int32 |
-//! | `16384` | The smaller degree |
+//! | `4096` to `32768` | That degree |
 //! | `uncoded` | No carry code |
 //! | `dimension=N` | Instead of 2,000,000 values |
 //! | `avx2`, `portable` | That backend, which also excludes IFMA |
@@ -13,14 +13,13 @@ mod timing;
 
 use std::error::Error;
 
-use onesum_crypto::Backend;
 use onesum_crypto::*;
 use rand::prelude::*;
 use timing::measure;
 
 const MAX_CLIENTS: u32 = 40_000;
 const SEED_COUNT: usize = 4;
-const RUN_COUNT: usize = 5;
+const RUN_COUNT: usize = 9;
 const BATCH_LENGTH: usize = 32;
 const CHUNK_SIZE: usize = 256 << 10;
 const SAMPLE_COUNT: usize = 4;
@@ -43,7 +42,11 @@ fn main() -> Outcome {
     // The floats have about the root mean square of their level, and the integers are at both ends.
     let (value_range, choices) = if has_argument("floats") {
         (
-            ValueRange::Floats { level: 2 },
+            ValueRange::Floats {
+                level: 2,
+                scalar_count: 1,
+                scalar_bound: 277,
+            },
             &[-3, -2, -1, 0, 1, 2, 3][..],
         )
     } else {
@@ -55,11 +58,8 @@ fn main() -> Outcome {
             &[i32::MIN, i32::MAX][..],
         )
     };
-    let degree = if has_argument("16384") {
-        Degree::N16384
-    } else {
-        Degree::N32768
-    };
+    let degree = (Degree::ALL.into_iter())
+        .find(|degree| has_argument(&degree.coefficient_count().to_string()));
     let options = LayoutOptions {
         degree,
         permits_carry_code: !has_argument("uncoded"),
@@ -107,9 +107,9 @@ fn run_device(round: &RoundParameters, keys: &[RoundSecretKey], values: &[i32]) 
         table.count_multiplications()
     );
     if layout.scalar_count() > 0 {
-        let floats = Vec::from_iter(values.iter().map(|value| *value as f32));
+        let mut floats = Vec::from_iter(values.iter().copied().map(f64::from));
         measure("rotate", RUN_COUNT, || {
-            Rotation::new(layout, &[5; 32]).rotate_update(&floats)
+            Rotation::new(values.len(), &[5; 32]).rotate_update(&mut floats)
         });
         let mut rounded = values.to_vec();
         measure("clip runs", RUN_COUNT, || {
@@ -231,22 +231,20 @@ fn run_aggregator(
         Ok(validator.finalize()?)
     })?;
     let (mut scratch, copies) = (MaskedSum::new(round), vec![upload.body.clone(); 8]);
+    let mut adder = parallel::BatchAdder::default();
     measure("add 8 bodies", RUN_COUNT, || {
-        scratch.add_bodies(&Vec::from_iter(copies.iter().map(Vec::as_slice)))
+        adder.add_bodies(&mut scratch, &copies)
     })?;
 
-    let member = (
-        MaskedSum::from_bytes(round, &upload.body)?,
-        releases,
-        row_sums,
-    );
+    let mut member = (MaskedSum::new(round), releases, row_sums);
+    member.0.add_bodies(&[&upload.body])?;
     let mut total = member.clone();
     for bit_index in (0..MAX_CLIENTS.ilog2()).rev() {
         for (masked, releases, row_sums) in [&total.clone(), &member]
             .into_iter()
             .take(1 + (MAX_CLIENTS >> bit_index & 1) as usize)
         {
-            total.0.add_sum(masked);
+            total.0.add_sum(masked)?;
             total
                 .1
                 .iter_mut()
@@ -255,6 +253,9 @@ fn run_aggregator(
             total.2.add_sums(row_sums);
         }
     }
+    measure("unmask on all threads", RUN_COUNT, || {
+        parallel::unmask(&total.0, &total.1, MAX_CLIENTS, &total.2)
+    })?;
     Ok(measure("unmask a round", RUN_COUNT, || {
         total.0.unmask(&total.1, MAX_CLIENTS, &total.2)
     })?)

@@ -1,6 +1,8 @@
 //! The reasons for which an upload, a list of seeds or a layout is refused.
 
-use crate::layout::{MAX_LEVEL, MAX_ROW_LENGTH, MIN_ROW_LENGTH};
+use crate::layout::{
+    MAX_LEVEL, MAX_ROW_LENGTH, MAX_SCALAR_BOUND, MAX_SCALAR_COUNT, MIN_ROW_LENGTH,
+};
 use crate::shape::{MAX_CLIENTS, MAX_DIMENSION, MIN_CLIENTS};
 
 /// A task has no layout.
@@ -24,6 +26,16 @@ pub enum LayoutError {
     /// The `level` is outside its range.
     #[error("level is {0}; it must be between 1 and {MAX_LEVEL}")]
     Level(u32),
+    /// The run of scalars is too long, or its bound too large.
+    #[error(
+        "scalar_count is {scalar_count} and scalar_bound is {scalar_bound}; they must be at most {MAX_SCALAR_COUNT} and {MAX_SCALAR_BOUND}"
+    )]
+    Scalars {
+        /// The requested length.
+        scalar_count: u32,
+        /// The requested bound.
+        scalar_bound: u64,
+    },
     /// The `row_length` is not permitted.
     #[error(
         "row_length is {0}; it must be a power of two between {MIN_ROW_LENGTH} and {MAX_ROW_LENGTH}"
@@ -80,7 +92,7 @@ pub enum UpdateError {
     },
     /// The norm of a run exceeds the bound. The run is secret, so the error omits it.
     #[error(
-        "the norm of a run exceeds the run_bound of {run_bound}; pass the values to clip_runs, or reduce the scalars"
+        "the norm of a run exceeds the run_bound of {run_bound}, or that of the scalars their scalar_bound; pass the values to clip_runs, or reduce the scalars"
     )]
     RunNorm {
         /// [`crate::Layout::run_bound`].

@@ -1,4 +1,4 @@
-//! The sizes that a task fixes, and the rule that selects them. `scripts/format3_layouts.py` has the
+//! The sizes that a task fixes, and the rule that selects them. `scripts/layouts.py` has the
 //! same rule, and checks every inequality that soundness needs.
 
 use num_bigint::BigUint;
@@ -15,7 +15,9 @@ use crate::tile::{RESIDUE_BITS, TILE_LENGTH, TILE_SIZE};
 
 pub(crate) const MIN_ROW_LENGTH: usize = 32;
 pub(crate) const MAX_ROW_LENGTH: usize = 2048;
-pub(crate) const MAX_LEVEL: u32 = 1 << 20;
+pub(crate) const MAX_LEVEL: u32 = 1 << 28;
+pub(crate) const MAX_SCALAR_COUNT: u32 = 1 << 15;
+pub(crate) const MAX_SCALAR_BOUND: u64 = 1 << 38;
 
 /// An accepted run has a norm below this many times its bound.
 pub(crate) const SLACK: u64 = 3;
@@ -32,6 +34,9 @@ const MIN_SYNDROME_LENGTH: u128 = 128;
 /// Sizes are compared at this `seed_count`, so that a task keeps its layout when replicas are added.
 const NOMINAL_SEED_COUNT: usize = 4;
 
+/// A smaller degree about halves every role's time for a small task, so it may cost this many bytes.
+const DEGREE_ALLOWANCE: usize = 4096;
+
 /// The values of an honest update. They determine the bound on each run's norm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueRange {
@@ -46,6 +51,10 @@ pub enum ValueRange {
     Floats {
         /// The root mean square of a value at the clipping norm, in steps.
         level: u32,
+        /// The values in the run of scalars.
+        scalar_count: u32,
+        /// The bound on the norm of that run.
+        scalar_bound: u64,
     },
     /// Clipped floats with noise, and a run of scalars.
     NoisyFloats {
@@ -53,6 +62,10 @@ pub enum ValueRange {
         level: u32,
         /// The square of the clipping norm, in steps.
         squared_radius: u64,
+        /// The values in the run of scalars.
+        scalar_count: u32,
+        /// The bound on the norm of that run.
+        scalar_bound: u64,
     },
 }
 
@@ -67,11 +80,11 @@ pub struct TaskShape {
     pub value_range: ValueRange,
 }
 
-/// Choices that change an upload's size and cost, but no promise. The default is the smallest upload.
+/// Choices that change an upload's size and cost, but no promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LayoutOptions {
-    /// The degree of the ring.
-    pub degree: Degree,
+    /// `None` takes the smallest degree whose upload is within 4,096 bytes of the smallest.
+    pub degree: Option<Degree>,
     /// Whether slots may be narrower than a sum.
     pub permits_carry_code: bool,
     /// `None` takes the longest rows whose upload is within 1% of the smallest, since each row
@@ -82,7 +95,7 @@ pub struct LayoutOptions {
 impl Default for LayoutOptions {
     fn default() -> Self {
         Self {
-            degree: Degree::N32768,
+            degree: None,
             permits_carry_code: true,
             row_length: None,
         }
@@ -96,6 +109,9 @@ pub struct Layout {
     pub(crate) degree: Degree,
     /// 1 if the last run holds scalars, or 0.
     pub(crate) scalar_run_count: usize,
+    pub(crate) scalar_count: usize,
+    /// `b_s`.
+    pub(crate) scalar_bound: u64,
     /// `P`.
     pub(crate) prime_count: usize,
     /// `L`.
@@ -115,14 +131,14 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Selects the layout with the smallest upload.
+    /// Selects the layout that `spec/upload-format-3.md` defines for `task`.
     pub fn new(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
         static LAYOUTS: Cache<(TaskShape, LayoutOptions), Result<Layout, LayoutError>> =
             Cache::new(16);
-        LAYOUTS.get_or_compute((*task, *options), || Self::select_smallest(task, options))
+        LAYOUTS.get_or_compute((*task, *options), || Self::select_degree(task, options))
     }
 
-    fn select_smallest(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
+    fn select_degree(task: &TaskShape, options: &LayoutOptions) -> Result<Self, LayoutError> {
         task.check_ranges()?;
         let row_lengths = Vec::from_iter(
             (MIN_ROW_LENGTH.ilog2()..=MAX_ROW_LENGTH.ilog2())
@@ -136,58 +152,83 @@ impl Layout {
         if let Some(row_length) = options.row_length.filter(|_| row_lengths.is_empty()) {
             return Err(LayoutError::RowLength(row_length));
         }
-        let moduli = Vec::from_iter((options.degree.list_primes().iter()).scan(
-            BigUint::from(1_u8),
-            |product, prime| {
-                *product *= prime.value;
-                Some(product.clone())
-            },
-        ));
+        let layouts = Vec::from_iter(
+            (Degree::ALL.into_iter())
+                .filter(|degree| options.degree.is_none_or(|required| required == *degree))
+                .filter_map(|degree| {
+                    Self::select_packing(task, degree, options.permits_carry_code, &row_lengths)
+                }),
+        );
+        let min_size = layouts.iter().map(Self::compute_nominal_size).min();
+        (layouts.into_iter())
+            .find(|layout| {
+                min_size
+                    .is_some_and(|size| layout.compute_nominal_size() <= size + DEGREE_ALLOWANCE)
+            })
+            .ok_or(LayoutError::SumWidth)
+    }
+
+    fn compute_nominal_size(&self) -> usize {
+        self.body_size() + compute_proof_size(self, NOMINAL_SEED_COUNT)
+    }
+
+    fn select_packing(
+        task: &TaskShape,
+        degree: Degree,
+        permits_carry_code: bool,
+        row_lengths: &[usize],
+    ) -> Option<Self> {
+        let primes = &degree.list_primes()[..degree.max_prime_count()];
+        let moduli = Vec::from_iter(primes.iter().scan(BigUint::from(1_u8), |product, prime| {
+            *product *= prime.value;
+            Some(product.clone())
+        }));
         let list_variants = |layout: Self| {
             row_lengths.iter().map(move |&row_length| Self {
                 row_length,
                 ..layout
             })
         };
-        let compute_size =
-            |layout: &Self| layout.body_size() + compute_proof_size(layout, NOMINAL_SEED_COUNT);
+        let compute_size = Self::compute_nominal_size;
         let smallest = (MIN_SLOT_BITS..=MAX_SLOT_BITS)
             .flat_map(|bits| {
                 (1..=RESIDUE_BITS * moduli.len() as u32 / bits)
                     .map(move |count| (count as usize, bits))
             })
             .filter_map(|(slot_count, slot_bits)| {
-                Self::build_candidate(task, options, &moduli, slot_count, slot_bits)
+                Self::build_candidate(task, degree, &moduli, slot_count, slot_bits)
             })
+            .filter(|layout| permits_carry_code || layout.syndrome_length == 0)
             .flat_map(list_variants)
-            .min_by_key(compute_size)
-            .ok_or(LayoutError::SumWidth)?;
+            .min_by_key(compute_size)?;
         let max_size = compute_size(&smallest) + compute_size(&smallest) / 100;
-        Ok(list_variants(smallest)
-            .rfind(|layout| compute_size(layout) <= max_size)
-            .unwrap_or(smallest))
+        list_variants(smallest).rfind(|layout| compute_size(layout) <= max_size)
     }
 
     /// Returns `None` unless every sum of accepted uploads decodes and opens its commitments.
     fn build_candidate(
         task: &TaskShape,
-        options: &LayoutOptions,
+        degree: Degree,
         moduli: &[BigUint],
         slot_count: usize,
         slot_bits: u32,
     ) -> Option<Self> {
         let scalar_run_count =
             usize::from(!matches!(task.value_range, ValueRange::Integers { .. }));
-        let min_run_count =
-            task.dimension.div_ceil(options.degree.coefficient_count()) + scalar_run_count;
+        let min_run_count = task.dimension.div_ceil(degree.coefficient_count()) + scalar_run_count;
         let block_count = min_run_count.div_ceil(slot_count);
-        let values_per_run = task
+        let (scalar_count, scalar_bound) = task.value_range.describe_scalars();
+        let values_per_run = (task
             .dimension
-            .div_ceil(slot_count * block_count - scalar_run_count);
-        let run_bound = task.value_range.compute_run_bound(values_per_run);
+            .div_ceil(slot_count * block_count - scalar_run_count))
+        .max(scalar_count as usize);
+        if values_per_run > degree.coefficient_count() {
+            return None;
+        }
+        let run_bound = (task.value_range).compute_run_bound(values_per_run.min(task.dimension));
         let value_bits = match task.value_range {
             ValueRange::Integers { value_bits, .. } => value_bits,
-            _ => (run_bound.ilog2() + 2).min(i32::BITS),
+            _ => (run_bound.max(scalar_bound).ilog2() + 2).min(i32::BITS),
         };
         let mut layout = Self {
             shape: Shape {
@@ -195,8 +236,10 @@ impl Layout {
                 value_bits,
                 max_clients: task.max_clients,
             },
-            degree: options.degree,
+            degree,
             scalar_run_count,
+            scalar_count: scalar_count as usize,
+            scalar_bound,
             prime_count: 0,
             slot_count,
             slot_bits,
@@ -210,10 +253,9 @@ impl Layout {
         let carry_weight = (2 * u128::from(sum_bound)).pow(2) >> (2 * slot_bits);
         if carry_weight > 0 {
             let length = carry_weight.max(MIN_SYNDROME_LENGTH);
-            let max_length = (layout.run_length() / 8)
-                .min(4 * options.degree.coefficient_count() / layout.run_count());
-            layout.syndrome_length = (options.permits_carry_code && length <= max_length as u128)
-                .then_some(length as usize)?;
+            let max_length =
+                (layout.run_length() / 8).min(4 * degree.coefficient_count() / layout.run_count());
+            layout.syndrome_length = (length <= max_length as u128).then_some(length as usize)?;
         }
         let noise_scale = BigUint::from(1_u8) << (slot_count * slot_bits as usize);
         let max_message = &noise_scale
@@ -230,14 +272,14 @@ impl Layout {
         self.shape.dimension
     }
 
-    /// The width of a value in bits, including its sign. For floats, it is the width of `run_bound`.
+    /// The width of a value in bits, including its sign. For floats, it is the width of the larger bound.
     pub fn value_bits(&self) -> u32 {
         self.shape.value_bits
     }
 
     /// The most scalars in an update.
     pub fn scalar_count(&self) -> usize {
-        self.scalar_run_count * self.values_per_run
+        self.scalar_count
     }
 
     /// The most members of a round.
@@ -255,6 +297,11 @@ impl Layout {
         self.run_bound
     }
 
+    /// `b_s`, which replaces `b` in the run of scalars.
+    pub fn scalar_bound(&self) -> u64 {
+        self.scalar_bound
+    }
+
     /// The number of committed rows.
     pub fn row_count(&self) -> usize {
         self.packed_run_count() * self.rows_per_run()
@@ -265,9 +312,9 @@ impl Layout {
         self.tiles_size() + self.coded_run_count() * compute_encoded_size(self.syndrome_length)
     }
 
-    /// `d`, `value_bits`, `n_max`, the scalar runs, `N`, `P`, `L`, `S`, `B`, `c`, `b`, `T` and `R`.
-    /// Every other size follows from them.
-    pub fn list_parameters(&self) -> [u64; 13] {
+    /// `d`, `value_bits`, `n_max`, the scalar runs, `N`, `P`, `L`, `S`, `B`, `c`, `b`, `T`, `R`, the
+    /// scalars and `b_s`. Every other size follows from them.
+    pub fn list_parameters(&self) -> [u64; 15] {
         let Self {
             shape:
                 Shape {
@@ -277,6 +324,8 @@ impl Layout {
                 },
             degree,
             scalar_run_count,
+            scalar_count,
+            scalar_bound,
             prime_count,
             slot_count,
             slot_bits,
@@ -300,6 +349,8 @@ impl Layout {
             run_bound,
             syndrome_length as u64,
             row_length as u64,
+            scalar_count as u64,
+            scalar_bound,
         ]
     }
 
@@ -370,9 +421,18 @@ impl Layout {
         (u64::from(BINOMIAL_BITS / 4) * self.run_length() as u64).isqrt() + 48
     }
 
+    /// Returns `b`, `b_s` or `b_e`.
+    pub(crate) fn get_run_bound(&self, run_index: usize) -> u64 {
+        match run_index {
+            _ if run_index >= self.run_count() => self.noise_bound(),
+            _ if run_index + self.scalar_run_count >= self.run_count() => self.scalar_bound,
+            _ => self.run_bound,
+        }
+    }
+
     /// Bounds the norm of a run in a sum of `member_count` accepted uploads, at most `max_clients`.
     pub(crate) fn get_sum_bound(&self, member_count: u32) -> u64 {
-        SLACK * u64::from(member_count) * self.run_bound
+        SLACK * u64::from(member_count) * self.run_bound.max(self.scalar_bound)
     }
 
     /// `S_c`. It holds every accepted sum, however narrow the slots of the mask are.
@@ -403,11 +463,19 @@ impl TaskShape {
                 ..
             } => return Err(LayoutError::NormBound),
             ValueRange::Integers { value_bits, .. } => value_bits,
-            ValueRange::Floats { level } | ValueRange::NoisyFloats { level, .. } => (1..=MAX_LEVEL)
+            ValueRange::Floats { level, .. } | ValueRange::NoisyFloats { level, .. } => (1
+                ..=MAX_LEVEL)
                 .contains(&level)
                 .then_some(i32::BITS)
                 .ok_or(LayoutError::Level(level))?,
         };
+        let (scalar_count, scalar_bound) = self.value_range.describe_scalars();
+        if scalar_count > MAX_SCALAR_COUNT || scalar_bound > MAX_SCALAR_BOUND {
+            return Err(LayoutError::Scalars {
+                scalar_count,
+                scalar_bound,
+            });
+        }
         Shape::new(self.dimension, value_bits, self.max_clients)?;
         if self.max_clients < crate::MIN_CLIENTS {
             return Err(LayoutError::TooFewClients(self.max_clients));
@@ -417,6 +485,23 @@ impl TaskShape {
 }
 
 impl ValueRange {
+    /// Returns the number of scalars and their bound.
+    fn describe_scalars(self) -> (u32, u64) {
+        match self {
+            Self::Integers { .. } => (0, 0),
+            Self::Floats {
+                scalar_count,
+                scalar_bound,
+                ..
+            }
+            | Self::NoisyFloats {
+                scalar_count,
+                scalar_bound,
+                ..
+            } => (scalar_count, scalar_bound),
+        }
+    }
+
     /// Returns `b`, which is below 2^39.
     fn compute_run_bound(self, value_count: usize) -> u64 {
         let count = value_count as u128;
@@ -429,13 +514,14 @@ impl ValueRange {
                 norm_bound,
             } => compute_ceiling_root(count << (2 * value_bits - 2))
                 .min(norm_bound.unwrap_or(u64::MAX)),
-            Self::Floats { level } => {
+            Self::Floats { level, .. } => {
                 (5 * compute_ceiling_root(get_squared_norm(level))).div_ceil(4)
             }
             // The factor 65/64 covers the rounding before the noise. The last terms are 12 deviations.
             Self::NoisyFloats {
                 level,
                 squared_radius,
+                ..
             } => {
                 compute_ceiling_root(
                     get_squared_norm(level) + (65 * u128::from(squared_radius)).div_ceil(64),

@@ -1,4 +1,4 @@
-//! The ring `Z_Q[X] / (X^N + 1)` at either degree: its primes, its transforms and its products.
+//! The ring `Z_Q[X] / (X^N + 1)` at each degree: its primes, its transforms and its products.
 //!
 //! `scripts/derive_constants.py` rederives the table.
 
@@ -41,9 +41,14 @@ static LARGE_RING_PRIMES: [Prime; MAX_PRIME_COUNT] = [
     Prime::new(20, 1_060_175_873, 3_488),
 ];
 
-/// `N`. The larger degree permits a larger modulus, so the noise takes a smaller part of an upload.
+/// `N`. A larger degree permits a larger modulus, so the noise takes a smaller part of an upload. But
+/// every key has `N` coefficients, however few values there are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Degree {
+    /// 4,096, with at most 2 primes.
+    N4096 = 4_096,
+    /// 8,192, with at most 5 primes.
+    N8192 = 8_192,
     /// 16,384, with at most 10 primes.
     N16384 = 16_384,
     /// 32,768, with at most 21 primes.
@@ -51,15 +56,27 @@ pub enum Degree {
 }
 
 impl Degree {
+    /// Every degree, in ascending order.
+    pub const ALL: [Self; 4] = [Self::N4096, Self::N8192, Self::N16384, Self::N32768];
+
     /// The number of coefficients of a polynomial.
     pub fn coefficient_count(self) -> usize {
         self as usize
     }
 
-    /// Lists every prime that a layout of this degree may use, in descending order.
+    /// With more primes, Ring-LWE would have under 150 bits of security.
+    pub(crate) fn max_prime_count(self) -> usize {
+        match self {
+            Self::N4096 => 2,
+            Self::N8192 => 5,
+            Self::N16384 | Self::N32768 => self.list_primes().len(),
+        }
+    }
+
+    /// Lists the degree's primes, in descending order. The smaller degrees share theirs.
     pub(crate) fn list_primes(self) -> &'static [Prime] {
         match self {
-            Self::N16384 => &PRIMES,
+            Self::N4096 | Self::N8192 | Self::N16384 => &PRIMES,
             Self::N32768 => &LARGE_RING_PRIMES,
         }
     }
@@ -68,7 +85,7 @@ impl Degree {
         static TABLES: [OnceBox<Twiddles>; MAX_PRIME_COUNT] =
             [const { OnceBox::new() }; MAX_PRIME_COUNT];
         match self {
-            Self::N16384 => Twiddles::get(prime),
+            Self::N4096 | Self::N8192 | Self::N16384 => Twiddles::get(prime),
             Self::N32768 => TABLES[prime.index]
                 .get_or_init(|| Box::new(Twiddles::compute(prime, self as usize))),
         }

@@ -310,10 +310,14 @@ fn split_update<'a>(
     let mut runs = Vec::from_iter(values.chunks(layout.values_per_run));
     runs.resize(layout.run_count() - layout.scalar_run_count, &[]);
     runs.resize(layout.run_count(), scalars);
-    let squared_bound = u128::from(layout.run_bound).pow(2);
-    let is_excessive = (runs.iter()).fold(Choice::from(0), |is_excessive, run| {
-        is_excessive | is_less(squared_bound, sum_squares(run))
-    });
+    let is_excessive =
+        (runs.iter().enumerate()).fold(Choice::from(0), |is_excessive, (index, run)| {
+            is_excessive
+                | is_less(
+                    u128::from(layout.get_run_bound(index)).pow(2),
+                    sum_squares(run),
+                )
+        });
     let is_excessive = declassify_choice(is_excessive);
     layout.check_update(values)?;
     if is_excessive {

@@ -99,12 +99,7 @@ impl<'a> WordLayout<'a> {
         let (layout, mut groups) = (self.layout, Vec::new());
         for run_index in 0..layout.projected_run_count() {
             let (start, is_noise) = (self.locate_run(run_index), run_index >= layout.run_count());
-            let squared_bound = u128::from(if is_noise {
-                layout.noise_bound()
-            } else {
-                layout.run_bound
-            })
-            .pow(2);
+            let squared_bound = u128::from(layout.get_run_bound(run_index)).pow(2);
             groups.push(WordGroup {
                 words: start..start + PROJECTION_LENGTH,
                 threshold: PROJECTION_THRESHOLD * squared_bound,
