@@ -45,7 +45,7 @@ impl Admin {
                 ledger.revoke_devices(&options.revoked_devices).await?;
                 return Ok(is_activated);
             }
-            let marks = self.open_marks().await?;
+            let marks = self.open_marks_with_genesis().await?;
             let mut held_marks = fetch_marks(&marks).await?;
             // The mismatch may be with the one replica that the quorum lacks.
             let states = (0..).zip(marks.quorum.probe_replicas().await);

@@ -2,8 +2,8 @@
 
 use onesum_protocol::{DeviceId, RoundNumber, SigningKey, Task, Trust};
 use onesum_quorum::SharedMembers;
-use onesum_state::ledger::{Head, RoundLog, read_map, read_ratchet_id, read_revoked_devices};
-use onesum_state::recovery::{History, LedgerMarks};
+use onesum_state::ledger::{Head, LedgerTrust, RoundLog, read_map, read_revoked_devices};
+use onesum_state::recovery::{History, LedgerMarks, record_log_state};
 use onesum_state::{ClusterAccess, Dependencies, StateError};
 use onesum_storage::{BlobStore, ClusterMap, Ledger, LedgerId, StoreSet};
 
@@ -20,8 +20,8 @@ pub struct Admin {
 impl Admin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(access: &ClusterAccess) -> Result<Self> {
-        let mut trust = access.load_trust()?;
-        let dependencies = access.open_dependencies(&mut trust).await?;
+        let trust = access.load_trust()?;
+        let dependencies = access.open_dependencies(&trust).await?;
         let receipt_key = access.load_receipt_key(&trust)?;
         Ok(Self::new(dependencies, trust, receipt_key))
     }
@@ -42,9 +42,10 @@ impl Admin {
         }
     }
 
-    /// Returns the trust at the ledger's epoch. Fails if the ledger belongs to another task.
+    /// Returns the trust with the ledger's chain. Fails if the ledger belongs to another task.
     pub async fn read_trust(&self) -> Result<Trust> {
-        Ok(self.read_epoch_and_head().await?.0)
+        let head = self.find_head().await?;
+        Ok(Trust::clone(head.as_ref().map_or(&self.trust, |head| &head.trust)))
     }
 
     /// Returns the ledger's id, as `onesum activate` takes it.
@@ -98,14 +99,29 @@ impl Admin {
         self.trust.task.root()
     }
 
-    /// Returns the replicas' register in the ledger's epoch. Only holders of the ledger's ratchet answer.
+    /// Returns a value that the next read binds to the ledger's epoch.
+    pub(crate) fn open_trust(&self) -> LedgerTrust {
+        LedgerTrust::new(self.trust.clone())
+    }
+
+    /// Returns the replicas' register in the ledger's epoch. Only replicas of the ledger's chain count.
     pub(crate) async fn open_marks(&self) -> Result<LedgerMarks> {
-        let trust = self.read_trust().await?;
+        let trust = self.open_trust();
+        Head::read(self.get_ledger(), &trust).await?;
         let mut marks =
             LedgerMarks::new(trust.clone(), self.receipt_key.clone(), &self.dependencies);
-        marks.quorum = marks.quorum.with_trust(trust);
-        if let Some(ratchet_id) = read_ratchet_id(self.get_ledger()).await? {
-            marks.quorum.require_ratchet(ratchet_id);
+        marks.quorum = marks.quorum.with_trust(Trust::clone(&trust.get()));
+        Ok(marks)
+    }
+
+    /// Like [`Self::open_marks`]. A ledger without a genesis first takes the replicas', if they have one.
+    pub(crate) async fn open_marks_with_genesis(&self) -> Result<LedgerMarks> {
+        let marks = self.open_marks().await?;
+        let links = marks.trust.get_links();
+        if links.is_some_and(|links| !links.has_epoch_link() && !links.awaits_recovery())
+            && marks.quorum.fetch_state().await.is_ok()
+        {
+            record_log_state(self.get_ledger(), &marks.trust, &marks.quorum).await?;
         }
         Ok(marks)
     }
@@ -113,7 +129,7 @@ impl Admin {
     /// Compares certificates with the ledger, the stores and the replicas of `marks`.
     pub(crate) fn build_history(&self, marks: &LedgerMarks) -> History {
         History {
-            task: marks.trust.task.clone(),
+            trust: marks.trust.clone(),
             ledger: marks.ledger.clone(),
             quorum: marks.quorum.clone(),
             blobs: self.get_blobs().clone(),
@@ -121,18 +137,11 @@ impl Admin {
     }
 
     pub(crate) async fn read_head(&self) -> Result<Head> {
-        Ok((self.read_epoch_and_head().await?.1).ok_or(StateError::EmptyLedger)?)
+        Ok(Head::read_required(self.get_ledger(), &self.open_trust()).await?)
     }
 
-    pub(crate) async fn read_epoch_and_head(&self) -> Result<(Trust, Option<Head>)> {
-        let mut trust = self.trust.with_epochs(&Default::default())?;
-        loop {
-            match Head::read(self.get_ledger(), &trust.task).await {
-                Err(StateError::EpochChanged(chain)) if chain != trust.task.to_chain() => {
-                    trust = trust.with_epochs(&chain)?;
-                }
-                result => return Ok((trust, result?)),
-            }
-        }
+    /// Returns `None` if the ledger is empty.
+    pub(crate) async fn find_head(&self) -> Result<Option<Head>> {
+        Ok(Head::read(self.get_ledger(), &self.open_trust()).await?)
     }
 }

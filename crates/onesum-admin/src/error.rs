@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use onesum_protocol::{DecodeError, EpochError, RoundNumber};
-use onesum_quorum::{QuorumError, Refusal, ReplicaError};
+use onesum_protocol::{MigrationRequired, DecodeError, EpochError, PublicKey, RosterError, RoundNumber};
+use onesum_quorum::{QuorumError, ReplicaError};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{
     BackendError, BlobError, LedgerError, LedgerId, MapError, StoreId, VolumeLabel,
@@ -18,9 +18,25 @@ pub enum AdminError {
     #[error(transparent)]
     State(#[from] StateError),
     #[error(transparent)]
+    MigrationRequired(#[from] MigrationRequired),
+    #[error(transparent)]
     Map(#[from] MapError),
-    #[error("the ledger cannot be compared with three enclave replicas; {remedy}; then repeat this command ({0})", remedy = select_quorum_remedy(.0))]
+    #[error("the ledger cannot be compared with a quorum of enclave replicas; {remedy}; then repeat this command ({0})", remedy = select_quorum_remedy(.0))]
     ReplicasUnavailable(QuorumError),
+    #[error(
+        "the ledger cannot be compared with the enclave replicas, which have yet to sign its genesis or recovery, or do not answer; if `onesum init`, `onesum migrate` or `onesum recover` has just run, start them and an aggregator, and run `onesum permit` where that command asked for it; otherwise run `onesum recover`"
+    )]
+    LinkPending,
+    #[error("the key {0} is not one of the roster's owner_keys")]
+    UnknownOwnerKey(PublicKey),
+    #[error("the new roster is invalid: {0}")]
+    InvalidRoster(RosterError),
+    #[error("the ledger has gained another link since this request was signed; repeat this command")]
+    OutdatedRequest,
+    #[error(
+        "absent_indexes must be at most {spare_count} distinct indexes below {replica_count}, and empty for a genesis, which needs every replica"
+    )]
+    InvalidAbsentIndexes { spare_count: usize, replica_count: u8 },
     #[error("cannot use the storage plan {path}: {reason}")]
     Plan { path: PathBuf, reason: String },
     #[error("the storage plan lists {0} twice")]
@@ -135,6 +151,7 @@ impl AdminError {
         match self {
             Self::State(StateError::Ledger(error)) => !matches!(error, LedgerError::Missing(_)),
             Self::State(StateError::Blob(BlobError::Unavailable(_)) | StateError::Quorum(_))
+            | Self::LinkPending
             | Self::ReplicasUnavailable(_) => true,
             Self::Label { error, .. } => {
                 matches!(error, BackendError::Failed(_) | BackendError::Timeout(_))
@@ -168,11 +185,9 @@ fn describe_activation(replaced_ledger_id: &Option<LedgerId>) -> String {
 
 fn select_quorum_remedy(error: &QuorumError) -> &'static str {
     let has_failure = |expected: ReplicaError| matches!(error, QuorumError::NoQuorum { failures } if failures.iter().any(|(_, error)| *error == expected));
-    if has_failure(ReplicaError::AwaitsGeneration) {
-        "if `onesum init` or `onesum recover` has just run, start the enclave replicas and an aggregator, which has them generate their keys; otherwise run `onesum recover`"
-    } else if has_failure(Refusal::NotPermitted.into()) {
-        "they are in an earlier epoch, so they serve another ledger, or await `onesum permit`"
+    if has_failure(ReplicaError::OtherHistory) {
+        "they hold another chain of links, so they serve another ledger; correct `ledger` and `enclave_urls`, or run `onesum recover`"
     } else {
-        "start three of them or, if they have lost their state, run `onesum recover`"
+        "start a quorum of them or, if they have lost their state, run `onesum recover`"
     }
 }

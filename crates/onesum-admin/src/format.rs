@@ -1,4 +1,5 @@
-//! `onesum format`: labels the volumes of a plan, and gives an empty ledger its first map and round.
+//! `onesum format`: labels the volumes of a plan, and gives an empty ledger its first map, its
+//! first round and the request for the genesis.
 //!
 //! The ledger holds the cluster id before any volume has a label, so a repetition writes the same labels.
 //! It gets its map only after every volume has one, so no repetition labels a disk that was emptied later.
@@ -61,7 +62,7 @@ impl Admin {
             (target.write_label(map.get_label(store), LabelCondition::Empty)).await?;
         }
         self.get_stores().write_map(&map).await?;
-        let start = build_ledger_start(self.get_root_task(), &map).delete(PENDING_ID_KEY);
+        let start = build_ledger_start(self.get_root_task(), &map, Some(&plan.genesis)).delete(PENDING_ID_KEY);
         match ledger.commit(start).await? {
             CommitStatus::Applied(_) => Ok(FormatStatus::Formatted),
             CommitStatus::Conflict => compare_with_plan(&self.read_map().await?, plan),

@@ -1,41 +1,50 @@
 //! What the replicas hold before `onesum recover` ends their epoch.
 
-use onesum_protocol::{Certificate, EpochChain, Outcome, QUORUM_SIZE, Trust};
-use onesum_quorum::{ReplicaError, ReplicaRecords};
+use onesum_quorum::{ReplicaError, ReplicaRecords, VerifiedState};
+use onesum_state::ledger::Links;
 
 /// The result of [`Admin::inspect_replicas`](crate::Admin::inspect_replicas).
-pub struct ReplicaInspection(pub(crate) Vec<Result<ReplicaRecords, ReplicaError>>);
+pub struct ReplicaInspection {
+    pub(crate) results: Vec<Result<ReplicaRecords, ReplicaError>>,
+    pub(crate) quorum_size: usize,
+}
 
 impl ReplicaInspection {
     /// Lists the indexes of the replicas that gave no reply.
     pub fn list_unreachable_replicas(&self) -> impl Iterator<Item = u8> {
-        ((0..).zip(&self.0))
+        ((0..).zip(&self.results))
             .filter(|(_, result)| matches!(result, Err(ReplicaError::Link(_))))
             .map(|(index, _)| index)
     }
 
-    /// Whether a quorum of replicas has state.
+    /// Whether a quorum of replicas are members of the log.
     pub fn has_quorum(&self) -> bool {
-        (self.list_records().filter(|(_, one)| one.has_state)).count() >= QUORUM_SIZE
+        (self.list_records().filter(|(_, one)| one.is_member)).count() >= self.quorum_size
     }
 
-    /// Returns the replicas' latest outcome.
-    pub fn find_last_outcome(&self) -> Option<&Certificate<Outcome>> {
-        (self.list_records())
-            .filter_map(|(_, records)| records.last_outcome.as_ref())
-            .max_by_key(|last| last.statement.round())
+    /// Returns the replicas' latest state.
+    pub fn find_latest_state(&self) -> Option<&VerifiedState> {
+        select_latest((self.list_records()).filter_map(|(_, records)| records.state.as_ref()))
     }
 
-    /// Returns the replicas' latest epoch, if that follows the epoch of `trust`.
-    pub fn find_later_epoch(&self, trust: &Trust) -> Option<EpochChain> {
-        (self.list_records())
-            .map(|(_, records)| records.task.to_chain())
-            .max_by_key(EpochChain::recovery_count)
-            .filter(|chain| chain.recovery_count() > trust.task.recovery_count())
+    /// Returns the records of a replica in the latest epoch, if that follows the epoch of `links`.
+    pub(crate) fn find_later_epoch(&self, links: &Links) -> Option<&ReplicaRecords> {
+        (self.list_records().map(|(_, records)| records))
+            .max_by_key(|records| records.trust.task.to_chain().rank())
+            .filter(|records| links.precedes_epoch_of(&records.trust.task))
     }
 
     /// Lists the replies, each with its replica index.
     pub fn list_records(&self) -> impl Iterator<Item = (u8, &ReplicaRecords)> {
-        ((0..).zip(&self.0)).filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
+        ((0..).zip(&self.results)).filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
     }
+}
+
+pub(crate) fn select_latest<'a>(
+    states: impl Iterator<Item = &'a VerifiedState>,
+) -> Option<&'a VerifiedState> {
+    states.reduce(|latest, other| match other.state().is_later_than(latest.state()) {
+        true => other,
+        false => latest,
+    })
 }

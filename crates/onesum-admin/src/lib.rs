@@ -2,7 +2,7 @@
 //!
 //! [`Admin`] is a connection to a ledger that may be empty, a copy or superseded. It has the commands
 //! that put a ledger in service: `format`, `restore`, `activate` and `recover`. Every other command is a
-//! method of [`VerifiedLedger`], which only a comparison with three replicas constructs.
+//! method of [`VerifiedLedger`], which only a comparison with a quorum of replicas constructs.
 //!
 //! Every command can be repeated after an error or a crash, and may run beside any other.
 
@@ -13,6 +13,7 @@ mod configuration;
 mod error;
 mod format;
 mod inspection;
+mod links;
 mod plan;
 mod recovery;
 mod removal;

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use onesum_protocol::api::{decode_base64, encode_base64};
+use onesum_quorum::LinkRequest;
 use onesum_storage::{StoreAddress, StoreId, Zone};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::{AdminError, Result};
 
@@ -15,6 +17,9 @@ pub struct StoragePlan {
     pub round_seconds: u32,
     /// How many of the latest rounds keep their sum and member list.
     pub retained_rounds: u64,
+    /// The owners' request for the genesis, which the first aggregator completes.
+    #[serde(serialize_with = "encode_request", deserialize_with = "decode_request")]
+    pub genesis: LinkRequest,
     /// The stores.
     pub stores: Vec<PlannedStore>,
 }
@@ -52,4 +57,12 @@ impl StoragePlan {
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("TOML can hold every field")
     }
+}
+
+fn encode_request<S: Serializer>(request: &LinkRequest, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&encode_base64(request))
+}
+
+fn decode_request<'de, D: Deserializer<'de>>(deserializer: D) -> Result<LinkRequest, D::Error> {
+    decode_base64(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }

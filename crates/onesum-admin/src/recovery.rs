@@ -1,22 +1,24 @@
 //! The steps of `onesum recover` that use the ledger, the stores or the replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_protocol::{
-    Certificate, EpochChain, OWNER_THRESHOLD, Outcome, QUORUM_SIZE, REPLICA_COUNT, RoundNumber,
-    SignedEpoch, SigningKey, Statement, Trust, generate_secret,
+    Digest, EpochChain, Hashable, OWNER_THRESHOLD, ROUNDS_PER_RECOVERY, SigningKey, Trust, Version, Witness,
+    generate_secret,
 };
-use onesum_state::ledger::{Head, build_epoch_start, read_ratchet_id};
-use onesum_state::recovery::{KnownState, LedgerSummary, build_witness, plan_epoch};
-use onesum_state::retry::RETRY_INTERVAL;
+use onesum_quorum::{CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
+use onesum_state::ledger::{Head, begins_epoch, compute_epoch_digest};
+use onesum_state::recovery::{LedgerSummary, read_log_state};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::error::{AdminError, Result};
+use crate::inspection::select_latest;
+use crate::links::index_owner_keys;
 use crate::stores::derive_id;
 use crate::verified_ledger::MAX_ATTEMPT_COUNT;
 use crate::{Admin, ReplicaInspection};
@@ -24,16 +26,12 @@ use crate::{Admin, ReplicaInspection};
 /// A task that takes uploads writes its clock within this time, also while its leader changes.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Outlasts the restart of a replica.
-const GENERATION_TIMEOUT: Duration = Duration::from_secs(60);
-
 impl Admin {
     /// Whether an aggregator keeps the round's clock running, as one does while any takes uploads. It
     /// observes the ledger for three to six seconds.
     pub async fn is_clock_running(&self) -> Result<bool> {
         let read_tick_count = async || -> Result<_> {
-            let (_, head) = self.read_epoch_and_head().await?;
-            Ok(head.map(|head| head.clock.value.tick_count))
+            Ok((self.find_head().await?).map(|head| head.clock.value.tick_count))
         };
         // An aggregator may take the first period to notice that the task has just halted.
         for _ in 0..2 {
@@ -46,14 +44,14 @@ impl Admin {
         Ok(true)
     }
 
-    /// Reads the records of each replica, in its own epoch and with any ratchet. It changes no replica.
+    /// Reads the records of each replica, whichever chain it holds. It changes no replica.
     pub async fn inspect_replicas(&self) -> Result<ReplicaInspection> {
-        let quorum = self
-            .dependencies
-            .quorum
-            .with_trust(self.read_trust().await?);
-        let calls = (0..REPLICA_COUNT as u8).map(|index| quorum.inspect_replica(index));
-        Ok(ReplicaInspection(join_all(calls).await))
+        let quorum = (self.dependencies.quorum).with_trust(self.read_trust().await?);
+        let calls = (0..quorum.replica_count() as u8).map(|index| quorum.inspect_replica(index));
+        Ok(ReplicaInspection {
+            results: join_all(calls).await,
+            quorum_size: quorum.quorum_size(),
+        })
     }
 
     /// Returns why the ledger needs `onesum restore` or `onesum activate` instead of a recovery, if it does.
@@ -61,97 +59,118 @@ impl Admin {
         &self,
         inspection: &ReplicaInspection,
     ) -> Result<Option<LedgerMismatch>> {
-        let marks = self.open_marks().await?;
-        let (task, ledger_id) = (&marks.trust.task, self.read_ledger_id().await?);
-        if inspection.find_later_epoch(&marks.trust).is_some() {
+        let (marks, ledger_id) = (self.open_marks().await?, self.read_ledger_id().await?);
+        let links = marks.trust.get_links().ok_or(StateError::EmptyLedger)?;
+        if inspection.find_later_epoch(&links).is_some() {
             return Ok(Some(LedgerMismatch::LostEpoch));
         }
-        // The replicas that generated the ledger's ratchet are in its epoch.
-        let has_ratchet = read_ratchet_id(self.get_ledger()).await?.is_some();
         let (mut held_marks, mut foreign_ids) = (BTreeMap::new(), Vec::new());
-        for (index, records) in inspection.list_records().filter(|(_, one)| one.has_state) {
+        for (index, records) in inspection.list_records().filter(|(_, one)| one.is_member) {
+            let task = &records.trust.task;
+            if compute_epoch_digest(task, None) == links.epoch_digest {
+                held_marks.insert(index, records.ledger_mark.clone());
+                continue;
+            }
+            // The replicas that signed the ledger's link are in its epoch. Until some have, only another
+            // recovery ends a fork that these replicas cannot enter.
+            let is_fork = task.recovery_count() == links.count_recoveries();
             let marked_id = (records.ledger_mark.as_ref())
                 .and_then(|mark| LedgerSummary::decode(&mark.statement.content).ok())
                 .map(|marked| marked.ledger_id);
-            // Only a recovery ends a fork that these replicas cannot enter.
-            let is_fork = records.task.recovery_count() == task.recovery_count();
-            if records.task.digest() == task.digest() {
-                held_marks.insert(index, records.ledger_mark.clone());
-            } else {
-                foreign_ids
-                    .extend(marked_id.filter(|id| has_ratchet || (!is_fork && *id != ledger_id)));
-            }
+            foreign_ids.extend(
+                marked_id.filter(|id| links.has_epoch_link() || (!is_fork && *id != ledger_id)),
+            );
         }
-        if foreign_ids.len() >= QUORUM_SIZE {
+        if foreign_ids.len() >= inspection.quorum_size {
             return Ok(foreign_ids.pop().map(LedgerMismatch::OtherLedger));
         }
-        // Two replicas with state catch up the others. Without a quorum, no activation is possible.
-        let has_quorum = held_marks.len() >= QUORUM_SIZE
-            || (held_marks.len() == QUORUM_SIZE - 1
-                && inspection.list_records().count() >= QUORUM_SIZE);
-        match has_quorum {
+        // Without a quorum of members, no replica can join, so no activation is possible.
+        match held_marks.len() >= inspection.quorum_size {
             true => Ok(marks.find_mismatch(&held_marks).await?),
             false => Ok(None),
         }
     }
 
-    /// Signs the epoch that supersedes the ledger's, that of `known_epochs`, and any that a witness
-    /// has shown. Returns the trust at that epoch, for [`Self::begin_recovery`]. It writes nothing.
-    /// The gap begins after `replica_outcome` at the earliest, if that is of the continued history.
+    /// Signs the request for a recovery that supersedes the ledger's epoch, `known_request`, the replicas of
+    /// `inspection`, and whatever a witness has shown. It writes nothing.
+    ///
+    /// The replicas `absent_indexes` take no part. If no state is known, the request is for another genesis.
     pub async fn sign_recovery(
         &self,
         owner_keys: [&SigningKey; OWNER_THRESHOLD],
-        known_epochs: &EpochChain,
-        replica_outcome: Option<&Certificate<Outcome>>,
-        absent_replica: Option<u8>,
-    ) -> Result<Trust> {
-        let (trust, head) = self.read_epoch_and_head().await?;
-        let witness = head.as_ref().and_then(Head::merge_witnesses);
-        let witness = witness.as_ref();
-        let other_tasks = (witness.map(|witness| &witness.epochs).into_iter())
-            .chain([known_epochs])
-            .map(|chain| Ok(trust.with_epochs(chain)?.task))
-            .collect::<Result<Vec<_>>>()?;
-        let outcomes: Vec<_> = (replica_outcome.into_iter())
-            .chain(witness.and_then(|witness| witness.outcome.as_ref()))
-            .chain(head.as_ref().and_then(Head::last_certificate))
-            .map(|certificate| certificate.statement)
+        known_request: Option<&LinkRequest>,
+        inspection: &ReplicaInspection,
+        absent_indexes: &[u8],
+    ) -> Result<LinkRequest> {
+        let head = self.read_head().await?;
+        let requests = Vec::from_iter(head.links.pending.iter().chain(known_request));
+        let recorded = read_log_state(self.get_ledger()).await?;
+        let (anchor, held_chain) = (head.trust.to_anchor()?, head.trust.task.to_chain());
+        let known_states: Vec<_> = (requests.iter().filter_map(|request| find_base_state(request)))
+            .chain(recorded.as_ref().map(|record| &record.value))
+            .filter_map(|certified| VerifiedState::verify(&anchor, certified).ok())
             .collect();
-        let known = KnownState {
-            task: &trust.task,
-            other_tasks: &other_tasks,
-            outcomes: &outcomes,
-            last_round: (head.as_ref().map(Head::open_round))
-                .max(witness.and_then(|witness| witness.find_last_round()))
-                .max(replica_outcome.map(|last| last.statement.round()))
-                .unwrap_or(RoundNumber::FIRST),
+        // A fork would turn the ledger's published rounds into a gap, but a replica accepts no earlier state.
+        let continues_ledger = |state: &&VerifiedState| {
+            let mut links = state.chain().links().iter().map(|signed| &signed.link);
+            (held_chain.links().last()).is_none_or(|last| links.any(|link| *link == last.link))
         };
-        let (previous, epoch) = plan_epoch(&known, absent_replica, *generate_secret());
-        let mut chain = previous.to_chain();
-        chain.0.push(SignedEpoch::sign(epoch, owner_keys));
-        Ok(trust.with_epochs(&chain)?)
+        let preferred = (known_states.iter().filter(continues_ledger)).chain(inspection.find_latest_state());
+        let base_state = select_latest(preferred).or(select_latest(known_states.iter()));
+
+        let witness = head.merge_witnesses().unwrap_or_default();
+        let known_count = (known_states.iter().chain(inspection.find_latest_state()))
+            .map(|state| state.state().recovery_count)
+            .chain(requests.iter().map(|request| request.to_proposal().recovery_count))
+            .chain([count_witnessed_recoveries(&witness)])
+            .fold(head.trust.task.recovery_count(), u32::max);
+        let absent_indexes = Vec::from_iter(BTreeSet::from_iter(absent_indexes.iter().copied()));
+        let replica_set = base_state.map_or(head.trust.task.replica_set(), VerifiedState::replica_set);
+        if absent_indexes.len() > base_state.map_or(0, |_| replica_set.spare_count())
+            || absent_indexes.last() >= Some(&replica_set.replica_count())
+        {
+            return Err(AdminError::InvalidAbsentIndexes {
+                spare_count: replica_set.spare_count(),
+                replica_count: replica_set.replica_count(),
+            });
+        }
+        let (base, roster) = match base_state {
+            Some(state) => {
+                let base = RecoveryBase::State {
+                    certified: Box::new(state.certified().clone()),
+                    absent_indexes,
+                    nonce: *generate_secret(),
+                };
+                (base, state.state().roster.clone())
+            }
+            None => (plan_genesis(&head, &requests, &witness)?, head.trust.to_roster()?),
+        };
+        let owners = index_owner_keys(&roster, owner_keys)?;
+        Ok(LinkRequest::sign_recovery(base, known_count.saturating_add(1), owners))
     }
 
-    /// Moves the ledger to the last epoch of `chain`, and returns its map. The same transaction gives the map
-    /// a new cluster id and this ledger, so each store fails every request until it is adopted. Every round
-    /// without an outcome is dropped, and running aggregators restart.
-    ///
-    /// The epoch erases `replica_outcome` at the replicas, so that becomes the pending witness if the ledger lacks it.
-    pub async fn begin_recovery(
-        &self,
-        replica_outcome: Option<&Certificate<Outcome>>,
-        chain: &EpochChain,
-    ) -> Result<ClusterMap> {
-        let ledger_id = self.read_ledger_id().await?;
-        let build_map = |head: &Head| ClusterMap {
-            cluster_id: derive_cluster_id(chain),
-            version: head.map.value.version.saturating_add(1),
-            ..self.bind_map(&head.map.value, &ledger_id)
-        };
-        let head = self
-            .begin_epoch(replica_outcome, chain, |head| Some(build_map(head)))
-            .await?;
-        Ok(Arc::unwrap_or_clone(head.map.value))
+    /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
+    /// new cluster id and this ledger, so each store fails every request until it is adopted. Running
+    /// aggregators restart. Every round without an outcome is dropped once the replicas have signed.
+    pub async fn begin_recovery(&self, request: &LinkRequest) -> Result<ClusterMap> {
+        let (ledger_id, proposal) = (self.read_ledger_id().await?, request.to_proposal());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let head = self.read_head().await?;
+            if head.links.epoch_digest == proposal.digest() {
+                return Ok(Arc::unwrap_or_clone(head.map.value));
+            }
+            if !begins_epoch(&proposal) || proposal.recovery_count <= head.links.count_recoveries() {
+                return Err(AdminError::OutdatedRequest);
+            }
+            let map = ClusterMap {
+                cluster_id: derive_cluster_id(proposal.digest()),
+                version: head.map.value.version.saturating_add(1),
+                ..self.bind_map(&head.map.value, &ledger_id)
+            };
+            let start = head.put_map(head.build_recovery_request(request), &map);
+            let _read_back = self.get_ledger().commit(start).await?;
+        }
+        Err(StateError::LedgerContended.into())
     }
 
     /// Gives the volume of store `id` the map's cluster id, after a recovery. `local_volume` is the disk of a store
@@ -177,49 +196,70 @@ impl Admin {
         target.write_map(label, &map).await
     }
 
-    /// Relays the generation of the ratchet of the ledger's epoch. Each participant's host must have permitted it.
-    pub async fn generate_ratchet(&self) -> Result<()> {
-        let quorum = self.open_marks().await?.quorum;
-        let deadline = Instant::now() + GENERATION_TIMEOUT;
-        loop {
-            match quorum.generate_ratchet().await {
-                Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// Moves the ledger to the last epoch of `chain`, with the map that `build_map` returns, if any.
-    pub(crate) async fn begin_epoch(
-        &self,
-        replica_outcome: Option<&Certificate<Outcome>>,
-        chain: &EpochChain,
-        build_map: impl Fn(&Head) -> Option<ClusterMap>,
-    ) -> Result<Head> {
+    /// Moves the ledger to the replicas' epoch, if that is later than its own. The map stays.
+    pub(crate) async fn follow_replicas(&self) -> Result<()> {
+        let inspection = self.inspect_replicas().await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let (trust, head) = self.read_epoch_and_head().await?;
-            let head = head.ok_or(StateError::EmptyLedger)?;
-            let task = trust.advance_to(chain)?.task;
-            if task.digest() == trust.task.digest() {
-                return Ok(head);
-            }
-            let last_round = head.last_certificate().map(|last| last.statement.round());
-            let witness = replica_outcome
-                .filter(|last| Some(last.statement.round()) > last_round)
-                .filter(|last| last.statement.belongs_to(&task))
-                .map(|last| build_witness(last.clone()));
-            let mut start = build_epoch_start(&head, witness, &task);
-            if let Some(map) = build_map(&head) {
-                start = head.put_map(start, &map);
-            }
+            let head = self.read_head().await?;
+            let Some(records) = inspection.find_later_epoch(&head.links) else {
+                return Ok(());
+            };
+            let start = head.build_epoch_start(&records.trust.task, None);
             let _read_back = self.get_ledger().commit(start).await?;
         }
         Err(StateError::LedgerContended.into())
     }
 }
 
-/// Returns the cluster id that the recovery to the last epoch of `chain` gives the storage.
-pub(crate) fn derive_cluster_id(chain: &EpochChain) -> ClusterId {
-    let epoch = chain.0.last().map(|link| &link.epoch);
-    ClusterId(derive_id(&("recovered cluster", epoch)))
+fn find_base_state(request: &LinkRequest) -> Option<&CertifiedState> {
+    match request {
+        LinkRequest::Recovery {
+            base: RecoveryBase::State { certified, .. },
+            ..
+        } => Some(certified),
+        _ => None,
+    }
+}
+
+/// Returns the highest `recovery_count` that a link or a round number in `witness` shows.
+fn count_witnessed_recoveries(witness: &Witness) -> u32 {
+    let last_round = witness.find_last_round().map_or(0, |round| round.0);
+    let round_count = last_round.saturating_sub(1) / ROUNDS_PER_RECOVERY;
+    let link_counts = (witness.epochs.links().iter()).map(|signed| signed.link.proposal.recovery_count);
+    link_counts.fold(round_count.try_into().unwrap_or(u32::MAX), u32::max)
+}
+
+/// Returns the base of an earlier attempt at the genesis. If none is known, it continues the latest epoch and
+/// outcome of an earlier release that `head` or `witness` has.
+fn plan_genesis(head: &Head, requests: &[&LinkRequest], witness: &Witness) -> Result<RecoveryBase> {
+    let attempt = requests.iter().find_map(|request| match request {
+        LinkRequest::Recovery {
+            base: base @ RecoveryBase::Genesis { .. },
+            ..
+        } => Some(base.clone()),
+        _ => None,
+    });
+    if let Some(base) = attempt {
+        return Ok(base);
+    }
+    let chains = [witness.epochs.clone(), head.trust.task.to_chain()];
+    let epochs = (chains.iter().map(|chain| chain.legacy_epochs()))
+        .max_by_key(|epochs| epochs.last().map(|signed| signed.epoch.recovery_count));
+    let chain = EpochChain::from_legacy_epochs(epochs.unwrap_or_default().to_vec());
+    let trust: Trust = head.trust.with_epochs(&chain)?;
+    if trust.task.version() == Version::V3 {
+        return Ok(RecoveryBase::for_new_task(&trust)?);
+    }
+    let last_outcome = (witness.outcome.iter().chain(head.last_certificate()))
+        .filter(|certificate| certificate.verify(&trust.task).is_ok())
+        .max_by_key(|certificate| certificate.statement.round());
+    let next_round = last_outcome.map(|last| last.statement.round().next());
+    let first_round = trust.task.parameters().first_round;
+    let first_round = next_round.map_or(first_round, |round| round.max(first_round));
+    Ok(RecoveryBase::for_migration(&trust, last_outcome.cloned(), first_round)?)
+}
+
+/// Returns the cluster id that the recovery which began the epoch `epoch_digest` gave the storage.
+pub(crate) fn derive_cluster_id(epoch_digest: Digest) -> ClusterId {
+    ClusterId(derive_id(&("recovered cluster", epoch_digest)))
 }

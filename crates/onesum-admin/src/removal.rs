@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onesum_protocol::{Certificate, Document, Outcome, Statement};
+use onesum_protocol::{Certificate, Document, Outcome};
 use onesum_state::blobs::{
     OUTCOMES, RESULTS, list_archive_directories, list_result_names, parse_round,
 };
@@ -87,30 +87,29 @@ impl VerifiedLedger<'_> {
     /// Fails if `blobs` lacks the certificate or a retained file of a finished round. Even a store
     /// `id` that answers does not show that they are lost, since it may run on a copy of its disk.
     async fn require_complete_archive(&self, blobs: &BlobStore, id: StoreId) -> Result<()> {
-        let (task, head) = (self.get_task(), self.read_head().await?);
+        let (task, head) = (&self.get_task(), self.read_head().await?);
         let pending_round = head.pending_round();
         let mut names = BTreeSet::new();
-        for directory in list_archive_directories(pending_round) {
+        for directory in list_archive_directories(blobs, task, pending_round).await? {
             names.extend(blobs.list(&directory).await?);
         }
         // The ledger has the latest certificate.
-        let last_outcome = head.last_certificate().map(|last| last.statement);
+        let last_outcome = head.last_certificate().cloned();
         // Results may have expired during the listing.
         let retention = self.read_head().await?.retention;
-        let (mut complete, mut outcomes) = (BTreeSet::new(), Vec::from_iter(last_outcome));
+        let (mut complete, mut certificates) = (BTreeSet::new(), Vec::from_iter(last_outcome));
         for name in (names.iter()).filter(|name| name.directory.starts_with(OUTCOMES)) {
             match parse_round(name).filter(|&round| retention.is_expired(round)) {
                 Some(round) => drop(complete.insert(round)),
-                None => outcomes
-                    .push(Certificate::<Outcome>::from_bytes(&blobs.get(name).await?)?.statement),
+                None => certificates.push(Certificate::from_bytes(&blobs.get(name).await?)?),
             }
         }
         let has_files = |outcome: &&Outcome| {
-            outcome.belongs_to(task)
-                && (retention.is_expired(outcome.round())
-                    || list_result_names(outcome).all(|name| names.contains(&name)))
+            retention.is_expired(outcome.round())
+                || list_result_names(outcome).all(|name| names.contains(&name))
         };
-        complete.extend(outcomes.iter().filter(has_files).map(Outcome::round));
+        let outcomes = (certificates.iter()).filter_map(|certificate| certificate.verify(task).ok());
+        complete.extend(outcomes.filter(has_files).map(Outcome::round));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {
             Err(AdminError::ResultsMissing { id, round })

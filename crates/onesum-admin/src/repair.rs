@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_state::blobs::{
-    RESULTS, list_archive_directories, locate_checkpoint, needs_repair, parse_round,
+    RESULTS, list_archive_directories, list_round_blobs, needs_repair, parse_round,
 };
 use onesum_state::ledger::RoundLog;
 use onesum_storage::{
@@ -25,7 +25,7 @@ pub enum RepairMode {
 
 impl VerifiedLedger<'_> {
     /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
-    /// gives each checkpoint its two copies. It is safe during a round.
+    /// gives each blob of an unfinished round its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
         let (head, blobs) = (self.fetch_head().await?, self.admin.get_blobs());
         let pending_round = head.pending_round();
@@ -33,7 +33,7 @@ impl VerifiedLedger<'_> {
         let results = blobs.list(RESULTS).await?;
         let last_round = (results.iter().filter_map(parse_round)).fold(pending_round, Ord::max);
         let mut total = self.repair_checkpoints(mode).await?;
-        for directory in list_archive_directories(last_round) {
+        for directory in list_archive_directories(blobs, &head.trust.task, last_round).await? {
             let is_needed = |name: &_| needs_repair(&head, name);
             let report = match mode {
                 RepairMode::List => blobs.repair_where(&directory, is_needed).await?,
@@ -65,14 +65,14 @@ impl VerifiedLedger<'_> {
         };
         let store = CheckpointStore::new(self.marks.stores.clone());
         let (mut report, mut absent) = (RepairReport::default(), Vec::new());
-        for location in self.list_checkpoints().await? {
+        for location in self.list_unfinished_blobs(&store).await? {
             match store.restore_copies(&location, check).await {
                 Ok(copied_count) => report.copied_count += copied_count,
                 Err(error) => absent.push((location, error)),
             }
         }
         // A running aggregator may have superseded a checkpoint since it was listed.
-        let current = self.list_checkpoints().await?;
+        let current = self.list_unfinished_blobs(&store).await?;
         for (location, error) in absent.into_iter().filter(|(one, _)| current.contains(one)) {
             match error {
                 BlobError::NotFound(_) => report.unrecoverable.push(location.name),
@@ -82,16 +82,15 @@ impl VerifiedLedger<'_> {
         Ok(report)
     }
 
-    /// Lists the checkpoints that the rounds without an outcome need.
-    async fn list_checkpoints(&self) -> Result<Vec<CheckpointLocation>> {
+    /// Lists the checkpoints, batches and envelopes that the rounds without an outcome need.
+    async fn list_unfinished_blobs(&self, store: &CheckpointStore) -> Result<Vec<CheckpointLocation>> {
         let head = self.read_head().await?;
         let (max_clients, mut locations) = (self.get_task().parameters().max_clients, Vec::new());
         // No round past the lookahead has been announced, so none has members.
         let rounds = (head.pending_round().0..=head.open_round().0).map(RoundNumber);
         for round in rounds.take(DESCRIPTOR_LOOKAHEAD as usize) {
             let log = RoundLog::read(&*self.marks.ledger, round, max_clients).await?;
-            let checkpoints = log.list_checkpoints().into_iter();
-            locations.extend(checkpoints.map(|checkpoint| locate_checkpoint(round, checkpoint)));
+            locations.extend(list_round_blobs(store, &log).await?);
         }
         Ok(locations)
     }

@@ -1,12 +1,12 @@
-//! `onesum revoke`, and the merge of a backup's revocations. A command returns only once three replicas
-//! have counted it, so that no restore of the ledger undoes it unnoticed.
+//! `onesum revoke`, and the merge of a backup's revocations. A command returns only once a quorum of replicas
+//! has counted it, so that no restore of the ledger undoes it unnoticed.
 
 use std::sync::Arc;
 
 use onesum_protocol::{DeviceId, Task};
 use onesum_state::StateError;
 use onesum_state::ledger::{
-    CommandHistory, DecisionVersion, Decisions, Head, has_uncounted_merge, merge_decisions,
+    CommandHistory, DecisionVersion, Decisions, Head, compute_epoch_ordinal, has_uncounted_merge, merge_decisions,
     read_decisions, read_latest_version, read_shards, run_transaction, set_uncounted_merge,
     write_command,
 };
@@ -73,7 +73,7 @@ impl VerifiedLedger<'_> {
         }
         let mut lineage = head.get_lineage();
         let version = self.admin.choose_version(
-            self.get_task(),
+            &self.get_task(),
             read_latest_version(ledger).await?,
             &lineage.commands,
         );
@@ -103,7 +103,7 @@ impl Admin {
         if device_ids.is_empty() {
             return Ok(());
         }
-        let choose_version = |latest| self.choose_version(&marks.trust.task, latest, commands);
+        let choose_version = |latest| self.choose_version(&marks.trust.get().task, latest, commands);
         Ok(write_command(self.get_ledger(), device_ids, is_revoked, choose_version).await?)
     }
 
@@ -116,7 +116,7 @@ impl Admin {
         commands: &CommandHistory,
     ) -> DecisionVersion {
         let time = (self.dependencies.wall_clock)();
-        (latest.join(commands.find_last_version())).advance_to(task.recovery_count(), time)
+        (latest.join(commands.find_last_version())).advance_to(compute_epoch_ordinal(task), time)
     }
 }
 
@@ -154,5 +154,5 @@ pub(crate) async fn merge_revocations(
         lineage.commands.uncounted_digest = marked_digest.or(lineage.commands.uncounted_digest);
         Ok((lineage != head.get_lineage()).then(|| head.build_lineage_change(lineage)))
     };
-    (run_transaction(ledger, &marks.trust.task, plan_merge).await).map(drop)
+    (run_transaction(ledger, &marks.trust, plan_merge).await).map(drop)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{QUORUM_SIZE, RoundNumber};
+use onesum_protocol::{RoundNumber};
 use onesum_state::StateError;
 use onesum_state::ledger::{Clock, Head, compute_duration_after_close, run_transaction};
 use onesum_storage::CommitStatus;
@@ -26,7 +26,7 @@ impl VerifiedLedger<'_> {
             ));
             Ok((round == open_round).then(|| head.build_close(round.next(), clock)))
         };
-        (run_transaction(&*self.marks.ledger, self.get_task(), plan_close).await).map(drop)
+        (run_transaction(&*self.marks.ledger, &self.marks.trust, plan_close).await).map(drop)
     }
 
     /// Permits a public abort of a closed round whose checkpoints are lost. If the finalizer can
@@ -47,10 +47,11 @@ impl VerifiedLedger<'_> {
 
     /// States that no replica's disk was reverted, so that decisions need not wait for uploads.
     pub async fn confirm_replicas(&self) -> Result<()> {
-        let states = self.marks.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let quorum = &self.marks.quorum;
+        let states = quorum.fetch_replica_states(quorum.quorum_size()).await?;
         let starts: Vec<_> = (states.iter())
             .filter_map(|(index, state)| Some((*index, state.unconfirmed_start?)))
             .collect();
-        Ok(self.marks.quorum.confirm_states(&starts).await?)
+        Ok(quorum.confirm_states(&starts).await?)
     }
 }

@@ -15,7 +15,7 @@ use crate::error::{AdminError, Result};
 /// Each conflict is another command's change or a round's outcome.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 64;
 
-/// A ledger that three replicas have named as the task's, at endpoints that its map lists.
+/// A ledger that a quorum of replicas has named as the task's, at endpoints that its map lists.
 pub struct VerifiedLedger<'a> {
     pub(crate) admin: &'a Admin,
     pub(crate) marks: LedgerMarks,
@@ -24,12 +24,12 @@ pub struct VerifiedLedger<'a> {
 }
 
 impl Admin {
-    /// Compares the ledger with three replicas, and gives it what it can take from them without an operator.
+    /// Compares the ledger with a quorum of replicas, and gives it what it can take from them without an operator.
     pub async fn verify_ledger(&self) -> Result<VerifiedLedger<'_>> {
         self.read_head().await?;
         let ledger = VerifiedLedger {
             admin: self,
-            marks: self.open_marks().await?,
+            marks: self.open_marks_with_genesis().await?,
             _proof: (),
         };
         ledger.fetch_head().await?;
@@ -43,7 +43,7 @@ impl VerifiedLedger<'_> {
         Ok(Arc::unwrap_or_clone(self.fetch_head().await?.map.value))
     }
 
-    /// Applies `edit` to the current map, and returns the result once three replicas hold its digest.
+    /// Applies `edit` to the current map, and returns the result once a quorum of replicas holds its digest.
     /// After a conflict it applies `edit` to the map that has won, so no change is lost.
     pub(crate) async fn change_map(
         &self,
@@ -83,8 +83,9 @@ impl VerifiedLedger<'_> {
         Ok(self.marks.read_head().await?)
     }
 
-    pub(crate) fn get_task(&self) -> &Task {
-        &self.marks.trust.task
+    /// Returns the task with the latest chain that this command has read.
+    pub(crate) fn get_task(&self) -> Task {
+        self.marks.trust.get().task.clone()
     }
 }
 
@@ -96,6 +97,7 @@ pub(crate) async fn fetch_marks(marks: &LedgerMarks) -> Result<HeldMarks> {
             LedgerMismatch::LostEpoch.into()
         }
         StateError::Quorum(error) => AdminError::ReplicasUnavailable(error),
+        StateError::LinkPending => AdminError::LinkPending,
         error => error.into(),
     })
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use onesum_protocol::api::{Membership, ReplicaStatus};
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
-use onesum_state::ledger::{Head, LedgerView, compute_epoch_digest};
+use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -99,12 +99,7 @@ async fn probe_replicas(quorum: &Quorum, head: Option<&Head>) -> ReplicaReport {
         _ => quorum.probe_replicas().await,
     };
     // A client that is not bound follows any epoch.
-    let has_other_epoch = |head: &Head| {
-        let task = quorum.get_trust().task;
-        task.to_chain().rank() > head.trust.task.to_chain().rank()
-            && compute_epoch_digest(&task, None) != head.links.epoch_digest
-            && task.recovery_count() >= head.links.count_recoveries()
-    };
+    let has_other_epoch = |head: &Head| head.links.precedes_epoch_of(&quorum.get_trust().task);
     ReplicaReport {
         has_later_epoch: head.is_some_and(has_other_epoch)
             || (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task};
 use onesum_state::blobs::{OUTCOMES, RESULTS, list_result_names, parse_round};
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
@@ -117,8 +117,8 @@ impl Contents {
         task: &Task,
         retention: &SavedRetention,
     ) -> BTreeSet<RoundNumber> {
-        let outcomes = self.list_outcomes(task);
-        let epochs = BTreeMap::from_iter(outcomes.map(|one| (one.round(), one.task_digest())));
+        let rounds = self.list_outcomes(task).map(Outcome::round);
+        let epochs = BTreeMap::from_iter(rounds.map(|one| (one, task.for_round(one).epoch_digest())));
         let has_expired = |round: &RoundNumber| {
             (retention.find_expiry_in_gap(task, *round))
                 .is_some_and(|expiry_round| epochs.get(&expiry_round) == epochs.get(round))
@@ -151,8 +151,9 @@ impl Contents {
     }
 
     fn list_outcomes(&self, task: &Task) -> impl Iterator<Item = &Outcome> {
-        (self.certificates.iter().map(|one| &one.statement))
-            .filter(|outcome| outcome.belongs_to(task))
+        (self.certificates.iter())
+            .filter(|certificate| certificate.belongs_to(task))
+            .map(|certificate| &certificate.statement)
     }
 }
 

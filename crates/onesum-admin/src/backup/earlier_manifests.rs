@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Certificate, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber};
+use onesum_protocol::{Certificate, DeviceId, Digest, Document, Outcome, RoundNumber, legacy};
 use onesum_state::ledger::{Baseline, CommandHistory, Decision, DecisionVersion, Decisions};
 use onesum_storage::{BlobName, StoreId};
 
@@ -61,7 +61,7 @@ impl Document for BackupManifestV4 {
 /// The last fields of versions 3 and 4.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ContentsV3 {
-    epochs: EpochChain,
+    epochs: legacy::Chain,
     last_certificate: Option<Certificate<Outcome>>,
     /// The added stores, the draining one and the removed ones.
     store_changes: (
@@ -108,7 +108,7 @@ pub(super) fn decode_version_3_or_4(document: &[u8]) -> Option<BackupManifest> {
         }
     };
     Some(BackupManifest {
-        epochs: contents.epochs,
+        epochs: contents.epochs.0,
         last_certificate: contents.last_certificate,
         retention: SavedRetention {
             first_retained_round: contents.first_retained_round,

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Certificate, DecodeError, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
 };
+use onesum_quorum::CertifiedState;
 use onesum_state::blobs::{RESULTS, parse_round};
 use onesum_state::ledger::{CommandHistory, Decisions, Head};
 use onesum_storage::{BlobName, ClusterMap};
@@ -24,6 +25,8 @@ pub struct BackupManifest {
     /// The revoke commands that `decisions` includes.
     pub commands: CommandHistory,
     pub epochs: EpochChain,
+    /// The base of a recovery after the loss of every replica. Releases before 0.5 saved none.
+    pub log_state: Option<CertifiedState>,
     /// The ledger's latest outcome. Unlike its blob, it is in every partial copy of the backup.
     pub last_certificate: Option<Certificate<Outcome>>,
     /// Releases before 0.5 saved none.
@@ -38,7 +41,7 @@ pub struct BackupManifest {
 impl Document for BackupManifest {
     const NAME: &'static str = "backup manifest";
     const MAGIC: [u8; 4] = *b"1SBK";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// Which rounds of a backup had expired when it was written.
@@ -83,6 +86,7 @@ impl BackupManifest {
             decisions: Decisions::default(),
             commands: CommandHistory::default(),
             epochs: EpochChain::default(),
+            log_state: None,
             last_certificate: None,
             map: None,
             retention: SavedRetention::default(),
@@ -131,8 +135,12 @@ impl BackupManifest {
     /// Drops the retention if `task` has forked from the backup's epochs. That boundary says nothing
     /// about its rounds of the same numbers.
     pub fn drop_forked_retention(&mut self, task: &Task) {
-        let own_epochs = task.to_chain().0;
-        if (own_epochs.iter().zip(&self.epochs.0)).any(|(own, saved)| own.epoch != saved.epoch) {
+        let (own, saved) = (task.to_chain(), &self.epochs);
+        let mut epochs = own.legacy_epochs().iter().zip(saved.legacy_epochs());
+        let mut links = own.links().iter().zip(saved.links());
+        if epochs.any(|(own, saved)| own.epoch != saved.epoch)
+            || links.any(|(own, saved)| own.link != saved.link)
+        {
             self.retention.first_retained_round = None;
         }
     }
@@ -149,7 +157,7 @@ impl BackupManifest {
         let mut commands = previous.commands.clone();
         commands.uncounted_digest = None;
         if previous.epochs.check_successor(&self.epochs).is_err() {
-            Some("an epoch")
+            Some("a link or an epoch")
         } else if self.commands.count_lost_commands(&commands) > 0 {
             Some("revocations")
         } else {

@@ -33,7 +33,7 @@ impl Admin {
         saved_map: Option<&ClusterMap>,
         addresses: &[StoreAddress],
     ) -> Result<()> {
-        if self.read_epoch_and_head().await?.1.is_some() {
+        if self.find_head().await?.is_some() {
             return Ok(());
         }
         let survey = self.survey_stores(saved_map, addresses).await;
@@ -67,7 +67,7 @@ impl Admin {
             ));
         }
         self.require_own_certificates(map).await?;
-        let start = build_ledger_start(self.get_root_task(), map);
+        let start = build_ledger_start(self.get_root_task(), map, None);
         let _conflict_is_another_start = self.get_ledger().commit(start).await?;
         Ok(())
     }
@@ -81,15 +81,14 @@ impl Admin {
         saved_map: Option<&ClusterMap>,
         addresses: &[StoreAddress],
     ) -> Result<()> {
-        let recovered_id = derive_cluster_id(&marks.trust.task.to_chain());
         let plan_update = |head: Arc<Head>| async move {
             let own = &*head.map.value;
             self.get_stores().apply_map(own)?;
             // The stores of another cluster's backup may exist, but this ledger was formatted to replace them.
             let own_saved_map = saved_map.filter(|saved| saved.cluster_id == own.cluster_id);
-            let mut marked = None;
+            let (mut marked, recovered_id) = (None, derive_cluster_id(head.links.epoch_digest));
             let lacks_recovery = !register.has_current_mark()
-                && marks.trust.task.epoch().is_some()
+                && head.links.count_recoveries() > 0
                 && own.cluster_id != recovered_id;
             if lacks_recovery || register.find_lost_map(own).is_some() {
                 let addresses = [addresses, &list_addresses(own)].concat();
@@ -121,7 +120,7 @@ impl Admin {
                 .or(configured);
             Ok::<_, AdminError>(map.map(|map| head.put_map(Transaction::new(), &map)))
         };
-        run_transaction(self.get_ledger(), &marks.trust.task, plan_update).await?;
+        run_transaction(self.get_ledger(), &marks.trust, plan_update).await?;
         Ok(())
     }
 

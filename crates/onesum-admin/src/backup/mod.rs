@@ -1,7 +1,7 @@
 //! `onesum backup` and `onesum restore`.
 //!
 //! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the results
-//! and the published models as blobs, and the cluster map and the ledger's lasting records in a manifest. It holds no
+//! and the published models as blobs, and the cluster map, the log's state and the ledger's lasting records in a manifest. It holds no
 //! secret and no update.
 
 mod contents;

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use onesum_protocol::{ModelDigest, RoundNumber, Witness};
+use onesum_quorum::VerifiedState;
 use onesum_state::StateError;
 use onesum_state::blobs::build_model_directory;
 use onesum_state::certificates::read_latest_certificate;
-use onesum_state::ledger::{Head, run_transaction};
-use onesum_state::recovery::{LedgerMarks, build_witness};
+use onesum_state::ledger::{Head, build_witness, run_transaction};
+use onesum_state::recovery::{LedgerMarks, record_log_state, store_log_state};
 use onesum_storage::{LedgerId, StoreAddress};
 
 use super::contents::{BackupReport, copy_blobs};
@@ -38,7 +39,7 @@ pub struct RestoreReport {
     pub ledger_id: LedgerId,
     /// If the ledger needs an activation, the ledger that this would replace.
     pub replaced_ledger_id: Option<LedgerId>,
-    /// Why three replicas could not say whether the ledger needs an activation, if they could not.
+    /// Why a quorum of replicas could not say whether the ledger needs an activation, if they could not.
     pub replica_error: Option<String>,
     /// The models of unfinished rounds whose file no store has. A trainer need not have published one.
     pub missing_models: Vec<(RoundNumber, ModelDigest)>,
@@ -55,27 +56,24 @@ impl Admin {
         let saved_map = manifest.as_ref().and_then(|manifest| manifest.map.as_ref());
         self.start_empty_ledger(saved_map, &options.store_addresses)
             .await?;
-        let later_epoch = self
-            .inspect_replicas()
-            .await?
-            .find_later_epoch(&self.read_trust().await?);
-        if let Some(chain) = later_epoch {
-            self.begin_epoch(None, &chain, |_| None).await?;
-        }
-        let marks = self.open_marks().await?;
+        self.follow_replicas().await?;
+        let marks = self.open_marks_with_genesis().await?;
         let (register, replica_error) = match fetch_marks(&marks).await {
             Ok(held_marks) => (Register::open(&marks, &held_marks)?, None),
-            Err(error @ AdminError::ReplicasUnavailable(_)) => {
+            Err(error @ (AdminError::ReplicasUnavailable(_) | AdminError::LinkPending)) => {
                 (Register::default(), Some(error.to_string()))
             }
             Err(error) => return Err(error),
         };
+        if replica_error.is_none() {
+            record_log_state(self.get_ledger(), &marks.trust, &marks.quorum).await?;
+        }
         self.update_map(&marks, &register, saved_map, &options.store_addresses)
             .await?;
 
         let mut backup = directory.zip(manifest);
         if let Some((_, manifest)) = &mut backup {
-            manifest.drop_forked_retention(&marks.trust.task);
+            manifest.drop_forked_retention(&marks.trust.get().task);
             restore_records(&marks, &register, manifest).await?;
         }
         let copy = async {
@@ -116,10 +114,8 @@ impl Admin {
         directory: &BackupDirectory,
         manifest: &mut BackupManifest,
     ) -> Result<BackupReport> {
-        let (task, saved_task) = (
-            &marks.trust.task,
-            marks.trust.with_epochs(&manifest.epochs)?.task,
-        );
+        let trust = marks.trust.get();
+        let (task, saved_task) = (&trust.task, trust.with_epochs(&manifest.epochs)?.task);
         let witness = Witness {
             epochs: manifest.epochs.clone(),
             outcome: (manifest.last_certificate.clone()).filter(|last| last.has_votes_of(task)),
@@ -140,7 +136,8 @@ impl Admin {
             Ok(false)
         })
         .await?;
-        let is_earlier = task.descends_from(saved_task.digest());
+        let is_earlier = task.descends_from(saved_task.epoch_digest())
+            && task.links().len() >= saved_task.links().len();
         Ok(contents.build_report(if is_earlier { task } else { &saved_task }, manifest))
     }
 
@@ -166,12 +163,18 @@ impl Admin {
     }
 }
 
-/// Merges the retention boundary and the revocations of `manifest` into the ledger.
+/// Merges the log's state, the retention boundary and the revocations of `manifest` into the ledger.
 async fn restore_records(
     marks: &LedgerMarks,
     register: &Register,
     manifest: &BackupManifest,
 ) -> Result<()> {
+    let anchor = marks.trust.file().to_anchor()?;
+    if let Some(certified) = &manifest.log_state
+        && VerifiedState::verify(&anchor, certified).is_ok()
+    {
+        store_log_state(&*marks.ledger, certified).await?;
+    }
     let marked_rounds = register
         .summaries
         .iter()
@@ -181,7 +184,7 @@ async fn restore_records(
         let lost = boundary.filter(|&round| Some(round) > head.retention.first_retained_round);
         Ok::<_, AdminError>(lost.map(|round| head.build_retention_raise(round)))
     };
-    run_transaction(&*marks.ledger, &marks.trust.task, plan_raise).await?;
+    run_transaction(&*marks.ledger, &marks.trust, plan_raise).await?;
     merge_revocations(
         marks,
         &register.summaries,

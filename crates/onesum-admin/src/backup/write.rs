@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use onesum_protocol::{Document, Task};
+use onesum_protocol::Document;
 use onesum_state::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
 use onesum_state::ledger::{Decisions, read_decisions};
+use onesum_state::recovery::record_log_state;
 use onesum_storage::ClusterMap;
 
 use super::contents::{BackupReport, copy_blobs, group_rounds};
@@ -30,10 +31,10 @@ impl VerifiedLedger<'_> {
         directory: &Path,
         retention: ResultRetention,
     ) -> Result<BackupReport> {
-        let (backup, task) = (BackupDirectory::open(directory), self.get_task());
-        let blobs = self.admin.get_blobs();
+        let (backup, blobs) = (BackupDirectory::open(directory), self.admin.get_blobs());
         let _lock = backup.acquire_lock()?;
-        let mut manifest = self.build_manifest(&backup, task).await?;
+        let mut manifest = self.build_manifest(&backup).await?;
+        let task = &self.get_task();
 
         if let Some(certificate) = &manifest.last_certificate {
             // The latest certificate reaches the stores only some time after the ledger.
@@ -45,7 +46,7 @@ impl VerifiedLedger<'_> {
         names.append(&mut manifest.blobs);
         names.retain(|name| !manifest.is_expired(name));
         let mut is_listing_complete = true;
-        for directory in list_archive_directories(manifest.pending_round) {
+        for directory in list_archive_directories(blobs, task, manifest.pending_round).await? {
             let listing = blobs.read_listing(&directory).await?;
             is_listing_complete &= listing.is_complete;
             names.extend(listing.names);
@@ -82,9 +83,12 @@ impl VerifiedLedger<'_> {
     async fn build_manifest(
         &self,
         backup: &BackupDirectory,
-        task: &Task,
     ) -> Result<BackupManifest> {
-        let head = self.fetch_head().await?;
+        let (head, marks) = (self.fetch_head().await?, &self.marks);
+        // Fetched after the head, so that it has that head's outcome.
+        let log_state = marks.quorum.fetch_state().await?;
+        record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
+        let task = &self.get_task();
         let task_digest = task.root().digest();
         let previous = backup.find_manifest(task)?;
         let mut previous = previous.unwrap_or_else(|| BackupManifest::new(task_digest));
@@ -95,6 +99,7 @@ impl VerifiedLedger<'_> {
             decisions: read_decisions(&*self.marks.ledger).await?,
             commands: head.get_lineage().commands,
             epochs: task.to_chain(),
+            log_state: Some(log_state.certified().clone()),
             last_certificate: head.last_certificate().cloned(),
             map: Some(ClusterMap::clone(&head.map.value)),
             retention: SavedRetention {

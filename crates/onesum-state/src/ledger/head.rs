@@ -293,7 +293,7 @@ impl Head {
         if let Some(epoch) = self.trust.task.epoch()
             && epoch.first_round == self.pending_round()
         {
-            return epoch.last_outcome_digest;
+            return epoch.get_previous_digest();
         }
         self.last_certificate()
             .map_or_else(Digest::default, |last| last.statement.digest())

@@ -53,6 +53,14 @@ impl Links {
         })
     }
 
+    /// Whether the chain of `task` has a genesis, and ends in a later epoch than the ledger's.
+    pub fn precedes_epoch_of(&self, task: &Task) -> bool {
+        !task.links().is_empty()
+            && task.to_chain().epoch_rank() > self.trust.task.to_chain().epoch_rank()
+            && task.recovery_count() >= self.count_recoveries()
+            && compute_epoch_digest(task, None) != self.epoch_digest
+    }
+
     /// Whether the chain has the genesis or recovery of the ledger's epoch. Until then, nothing that a
     /// replica holds is evidence about this ledger, and nothing may be written to one.
     pub fn has_epoch_link(&self) -> bool {
@@ -159,20 +167,14 @@ pub fn compute_epoch_digest(task: &Task, pending: Option<&LinkRequest>) -> Diges
     let proposals = task.links().iter().map(|signed| &signed.link.proposal);
     match proposals.chain(&pending).rfind(|one| begins_epoch(one)) {
         Some(proposal) => proposal.digest(),
-        None if task.links().is_empty() => task.epoch_digest(),
-        None => find_last_legacy_epoch(task).map_or(task.id().0, Hashable::digest),
+        None => (task.to_chain().legacy_epochs().last())
+            .map_or(task.id().0, |signed| signed.epoch.digest()),
     }
 }
 
 /// Returns a number that grows with each epoch. A genesis restarts the `recovery_count`, but not this.
 pub fn compute_epoch_ordinal(task: &Task) -> u64 {
-    let legacy_count = find_last_legacy_epoch(task).map_or(0, |epoch| epoch.recovery_count);
+    let chain = task.to_chain();
+    let legacy_count = (chain.legacy_epochs().last()).map_or(0, |signed| signed.epoch.recovery_count);
     legacy_count.saturating_add(task.recovery_count().into())
-}
-
-fn find_last_legacy_epoch(task: &Task) -> Option<&onesum_protocol::legacy::Epoch> {
-    match &task.links().first()?.link.proposal.kind {
-        LinkKind::Genesis(genesis) => genesis.earlier_epochs.last().map(|signed| &signed.epoch),
-        _ => None,
-    }
 }

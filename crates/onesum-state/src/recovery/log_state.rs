@@ -62,12 +62,12 @@ async fn plan_chain_change(
     if offered.rank() <= held.rank() {
         return Ok(None);
     }
+    if head.links.precedes_epoch_of(&task) {
+        return Err(LedgerMismatch::LostEpoch.into());
+    }
+    // The replicas are in an earlier epoch while a recovery is pending.
     if compute_epoch_digest(&task, None) != head.links.epoch_digest {
-        // The replicas are in an earlier epoch while a recovery is pending.
-        return match head.links.count_recoveries() > task.recovery_count() {
-            true => Ok(None),
-            false => Err(LedgerMismatch::LostEpoch.into()),
-        };
+        return Ok(None);
     }
     // A device may see the chain from now on, and then halts the task unless a quorum holds it.
     quorum.relay_state(state).await?;
