@@ -265,7 +265,7 @@ impl CommitQueue {
         }
     }
 
-    pub(super) async fn wait_for_decided(&self, upload_count: usize) {
+    pub async fn wait_for_decided(&self, upload_count: usize) {
         let count_uploads = || {
             self.decisions
                 .lock()

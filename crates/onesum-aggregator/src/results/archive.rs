@@ -255,6 +255,11 @@ impl Archive {
         Err(AggregatorError::TooManyOldDownloads)
     }
 
+    #[cfg(test)]
+    pub fn has_old_file(&self, digest: Digest) -> bool {
+        self.old_files.contains_key(&digest)
+    }
+
     /// Explains why every store lacks a file of `round`. The round may have expired since the request's
     /// head was read.
     async fn explain_missing_result(&self, round: RoundNumber) -> Result<AggregatorError> {

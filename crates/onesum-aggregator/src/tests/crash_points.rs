@@ -1,4 +1,4 @@
-//! Every storage step of group commit, finalization and a change of the cluster map, under every kind of fault.
+//! Every storage step of group commit, the repair of a replica, finalization and a change of the cluster map, under every kind of fault.
 //!
 //! Each step is tried with a failure before and after its effect, an effect that applies late, a
 //! crash before and after it, and a pause that ends only when another node has finished the round.
@@ -14,23 +14,32 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_storage::{Ledger, StoreAddress, StoreId};
 use onesum_testing::{wait_for_value, wait_until_async};
 
+use super::batches::{restart_replicas, wait_for_repair};
 use super::harness::{Cluster, Phone, TestNode, crash, get_code};
 
 type Step = (CallKind, &'static str);
 
-const COMMIT_STEPS: [Step; 3] = [
+const COMMIT_STEPS: [Step; 4] = [
     (CallKind::PutBlob, "checkpoints/"),
+    (CallKind::PutBlob, "batches/"),
     (CallKind::Commit, "/log/"),
     (CallKind::DeleteBlob, "checkpoints/"),
 ];
 
-const FINALIZATION_STEPS: [Step; 6] = [
+const FINALIZATION_STEPS: [Step; 7] = [
     (CallKind::Commit, "head/schedule"),
     (CallKind::GetBlob, "checkpoints/"),
     (CallKind::PutBlob, "results/"),
     (CallKind::Commit, "head/outcome"),
     (CallKind::PutBlob, "outcomes/"),
     (CallKind::DeleteBlob, "checkpoints/"),
+    (CallKind::DeleteBlob, "batches/"),
+];
+
+const REPAIR_STEPS: [Step; 3] = [
+    (CallKind::GetBlob, "batches/"),
+    (CallKind::ListBlobs, "/envelopes/"),
+    (CallKind::PutBlob, "/envelopes/"),
 ];
 
 const MAP_CHANGE_STEPS: [Step; 3] = [
@@ -80,6 +89,14 @@ async fn a_fault_at_any_step_of_finalization_gives_the_same_result() {
                 .map(|(fault, continuation)| run_finalization_scenario(step, fault, continuation)),
         )
         .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fault_at_any_step_of_repairing_a_replica_keeps_every_receipt() {
+    for step in REPAIR_STEPS {
+        join_all(SCENARIOS.map(|(fault, continuation)| run_repair_scenario(step, fault, continuation)))
+            .await;
     }
 }
 
@@ -158,6 +175,8 @@ async fn run_commit_scenario((kind, fragment): Step, fault: Fault, continuation:
         }
         Continuation::StayFaulty => {}
     }
+    // The release then depends on the batch files.
+    restart_replicas(&cluster);
     cluster.close_round().await;
     let is_member = cluster
         .fetch_members(&healthy_node, phone.round)
@@ -252,7 +271,50 @@ async fn run_finalization_scenario(
         );
     }
     wait_for_log_deletion(&cluster).await;
-    wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
+    for directory in ["checkpoints", "batches"] {
+        wait_for_value(async || (cluster.count_blobs(directory).await == 0).then_some(())).await;
+    }
+}
+
+/// Replaces a replica's disk. Later only that replica and one other can supply the members' seeds.
+async fn run_repair_scenario((kind, fragment): Step, fault: Fault, continuation: Continuation) {
+    println!("{kind:?} {fragment} {fault:?} {continuation:?}");
+    let cluster = Cluster::new(2);
+    let first_node = cluster.start_node().await;
+    let members = fill_first_round(&cluster, &first_node).await;
+    crash(first_node).await;
+    let (faults, replicas) = (FaultInjector::new(), &cluster.enclave.replicas);
+    let handle = faults.inject_always(fault, move |call| call.matches(kind, fragment));
+    replicas[0].wipe();
+    let faulty_node = cluster.start_node_on(cluster.open_dependencies(&faults)).await;
+    handle.wait_until_triggered().await;
+    let node = match continuation {
+        Continuation::Recover => faulty_node,
+        Continuation::Crash => {
+            crash(faulty_node).await;
+            cluster.start_node().await
+        }
+        Continuation::StayFaulty => {
+            let pause = faults.inject_always(Fault::BlockBefore, |_| true);
+            wait_for_repair(&cluster.start_node().await).await;
+            pause.release().await;
+            faulty_node
+        }
+    };
+    handle.release().await;
+    wait_for_repair(&node).await;
+    crash(node).await;
+
+    restart_replicas(&cluster);
+    replicas[1].wipe();
+    let node = cluster.start_node().await;
+    wait_until_async("replica 1 has joined", async || {
+        cluster.enclave.connect().fetch_replica_state(1).await.is_ok()
+    })
+    .await;
+    replicas[2].stop();
+    cluster.close_round().await;
+    cluster.assert_published(&node, &members).await;
 }
 
 /// Moves a store or replaces its disk during a round. The command fails or crashes, and is repeated.

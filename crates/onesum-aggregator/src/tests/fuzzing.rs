@@ -5,7 +5,7 @@ use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_state::ledger::{
-    Batch, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
+    Batch, BatchFile, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
     NodeRecord, ProcessId, RoundLog, build_ledger_start, keys, load_epochs,
 };
 use onesum_storage::testing::{MemoryLedger, build_map};
@@ -24,6 +24,10 @@ fn build_batch(fixture: &Fixture) -> Batch {
             attempt: 7,
             digest: Digest([1; 32]),
             holder_ids: [Some(0), Some(4)],
+        },
+        batch_file: BatchFile {
+            digest: Digest([2; 32]),
+            holder_ids: [Some(1), None],
         },
         entries: Vec::from([0, 1].map(|index| fixture.prepare(&round, index, &[1]).entry)),
     };

@@ -40,7 +40,7 @@ fn every_limit_is_either_refused_or_holds_all_shares_and_an_upload() {
                                 < budget.total_bytes
                         );
                         assert!(budget.total_bytes <= limit_bytes);
-                        assert!(budget.staging_bytes > task.layout().upload_size() as u64);
+                        assert!(budget.staging_bytes > task.compute_upload_size(6) as u64);
                         assert!(budget.max_connections > 256);
                         let member_count = if limit_bytes < 3 * GIB / 2 {
                             2_000

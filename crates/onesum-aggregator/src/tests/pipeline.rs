@@ -6,16 +6,18 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use futures::stream;
+use onesum_crypto::testing::Check;
 use onesum_protocol::testing::Fault as UploadFault;
-use onesum_protocol::{Digest, MemberSet, Round, RoundNumber};
+use onesum_protocol::{Digest, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
 use onesum_state::ledger::{Clock, CoveredPrefix, Extent};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, is_append};
+use super::validation::{count_signed_batches, prepare_faulty_phones};
 use crate::AggregatorError;
-use crate::commit::BodyLost;
+use crate::commit::UploadFailure;
 use crate::parts::Parts;
 
 struct TestCommitter {
@@ -50,30 +52,26 @@ impl TestCommitter {
         }
     }
 
-    /// Queues `phones` as one batch. The future resolves when the committer is done with them all.
+    /// Queues `phones` at once. The future resolves when the committer is done with them all.
     async fn queue_uploads(
         &self,
         phones: &[Phone],
-    ) -> impl Future<Output = Vec<Result<(), BodyLost>>> + use<> {
+    ) -> impl Future<Output = Vec<Result<(), UploadFailure>>> + use<> {
         let mut uploads = Vec::new();
         for phone in phones {
-            let entry = self.round.validate_entry(&phone.entry).unwrap();
-            let mut check = self.node.validation.start_check(&self.round, entry);
-            let writer = self.node.staging.open_writer(phone.round, &phone.entry, 0);
+            let writer = self.node.staging.open_writer(&self.round, &phone.entry, 0);
             let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
-            let staged = writer
-                .await
-                .unwrap()
-                .receive(frames, |header| check.start_query(header));
-            let body = staged.await.unwrap();
-            uploads.push((entry, check.finish(body).await.unwrap()));
+            let body = writer.await.unwrap().receive(frames).await.unwrap();
+            let verdict = (self.node.validation).validate_upload(&self.round, phone.entry, body);
+            uploads.push((phone.entry, verdict.await.unwrap()));
         }
+        let queue = &self.node.commit_queue;
         join_all(uploads.into_iter().map(|(entry, verdict)| {
-            let (pending, done) = self
-                .node
-                .commit_queue
-                .register_upload(self.round.number(), &entry);
-            self.node.commit_queue.push(pending, verdict);
+            let (pending, done) = queue.register_upload(self.round.number(), entry);
+            match verdict {
+                Ok(upload) => drop(queue.push_validated(pending, upload)),
+                Err(reason) => queue.push_refused(pending, reason),
+            }
             done
         }))
     }
@@ -114,11 +112,29 @@ async fn start_pair(cluster: &Cluster) -> [TestCommitter; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_valid_upload_is_folded_under_two_challenges() {
+async fn a_full_batch_costs_one_request_to_each_replica_of_a_quorum() {
     let cluster = Cluster::new(2);
     let committer = TestCommitter::start(&cluster).await;
-    (committer.commit_uploads(&cluster.prepare_phones(&committer.round, 5))).await;
-    assert_eq!(*committer.node.validation.fold_count.lock(), 2 * 5);
+    let phones = cluster.prepare_phones(&committer.round, 2 * MAX_BATCH_SIZE + 1);
+    committer.commit_uploads(&phones).await;
+    assert_eq!(count_signed_batches(&cluster), 3 * 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_void_record_costs_new_certificates_only_for_the_batch_that_made_it_void() {
+    let cluster = Cluster::new(2);
+    let [winner, loser] = start_pair(&cluster).await;
+    let phones = cluster.prepare_phones(&loser.round, 3 * MAX_BATCH_SIZE);
+    let append = loser.faults.inject_once(Fault::BlockBefore, is_append);
+    let results = loser.queue_uploads(&phones).await;
+    append.wait_until_triggered().await;
+    winner.commit_uploads(&phones[..1]).await;
+    let earlier_count = count_signed_batches(&cluster);
+    append.release().await;
+
+    assert!(results.await.iter().all(Result::is_ok));
+    assert_eq!(loser.get_counts(), (phones.len() as u64 - 1, 1));
+    assert_eq!(count_signed_batches(&cluster), earlier_count + 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -126,21 +142,20 @@ async fn one_record_holds_the_members_and_the_refusals_of_a_commit() {
     let cluster = Cluster::new(11);
     let committer = TestCommitter::start(&cluster).await;
     let mut phones = cluster.prepare_phones(&committer.round, 2);
-    phones.extend((0..).zip(UploadFault::ALL).map(|(index, fault)| {
-        let device = cluster.enclave.fixture.derive_device(index);
-        Phone::prepare_faulty(&committer.round, device, fault)
-    }));
+    phones.extend(prepare_faulty_phones(&cluster, &committer.round));
     committer.commit_uploads(&phones).await;
 
     let calls = committer.faults.take_calls();
     assert_eq!(calls.iter().filter(|call| is_append(call)).count(), 1);
     let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
-    assert_eq!(log.count_members(), 2);
-    assert_eq!(log.list_refusals().len(), UploadFault::ALL.len());
+    let is_refused = |fault: &&UploadFault| fault.failing_check() != Check::Envelope;
+    let refusal_count = UploadFault::ALL.iter().filter(is_refused).count();
+    assert_eq!(log.count_members() as usize, phones.len() - refusal_count);
+    assert_eq!(log.list_refusals().len(), refusal_count);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_was_checked_behind_a_void_one_is_committed() {
+async fn a_batch_that_was_certified_behind_a_void_one_is_committed() {
     let cluster = Cluster::new(3);
     let [winner, loser] = start_pair(&cluster).await;
     let phones = cluster.prepare_phones(&loser.round, 4);

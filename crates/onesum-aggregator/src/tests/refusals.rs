@@ -40,15 +40,12 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             ..phone.clone()
         })
     };
-    let sign_again = |encapsulation, commitment| {
-        with_entry(Entry::sign(
-            &round,
-            &phone.device,
-            encapsulation,
-            commitment,
-            phone.entry.body_digest,
-        ))
+    let Entry { header_digest, proof_digest, .. } = phone.entry;
+    let sign_again = |header_digest, proof_digest| {
+        with_entry(Entry::sign(&round, &phone.device, header_digest, proof_digest))
     };
+    // The magic and the version of release 0.4.0, and 241 bytes of fields.
+    let old_entry = format!("MVNFTgIA{}", "A".repeat(320));
     let put = |path: &str| {
         node.http
             .put(format!("{}{path}", node.url))
@@ -79,22 +76,21 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
         ),
         (
             with_entry(Entry {
-                body_digest: Digest::default(),
+                header_digest: Digest::default(),
                 ..phone.entry
             }),
             ErrorCode::InvalidSignature,
         ),
         (with_entry(other.entry), ErrorCode::BadRequest),
+        (sign_again(Digest::default(), proof_digest), ErrorCode::WrongDigest),
+        (sign_again(header_digest, Digest::default()), ErrorCode::WrongDigest),
         (
-            sign_again(
-                onesum_protocol::Encapsulation([0; 32]),
-                phone.entry.commitment,
-            ),
-            ErrorCode::InvalidEntry,
+            put(&phone.build_path()).header(api::ENTRY_HEADER, old_entry),
+            ErrorCode::UpgradeRequired,
         ),
         (
-            sign_again(phone.entry.encapsulation, [0xff; 32]),
-            ErrorCode::InvalidEntry,
+            node.build_upload(&phone).header(api::OFFSET_HEADER, phone.body.len()),
+            ErrorCode::BadRequest,
         ),
         (
             node.build_upload(&Phone::prepare(
@@ -182,13 +178,12 @@ async fn an_unselected_device_is_refused() {
         find_device(false),
     );
     let Entry {
-        encapsulation,
-        commitment,
-        body_digest,
+        header_digest,
+        proof_digest,
         ..
     } = selected.entry;
     let unselected = Phone {
-        entry: Entry::sign(&round, &device, encapsulation, commitment, body_digest),
+        entry: Entry::sign(&round, &device, header_digest, proof_digest),
         device,
         ..selected.clone()
     };

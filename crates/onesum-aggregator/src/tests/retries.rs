@@ -1,42 +1,31 @@
-//! What a device's repeated requests cost: one body and one validation query per entry.
+//! What a device's repeated requests cost: one body and one certification per entry.
 
 use onesum_storage::testing::Fault;
-use onesum_testing::wait_until_async;
 use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, send_range, wait_for_prefix};
-
-/// A hedge may send one query to each replica.
-const MAX_REPLIES_PER_QUERY: usize = onesum_protocol::REPLICA_COUNT;
-
-fn count_validation_replies(cluster: &Cluster) -> usize {
-    let replicas = cluster.enclave.replicas.iter();
-    (replicas.map(|replica| replica.count_validation_replies())).sum()
-}
+use super::validation::count_signed_batches;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_entry_costs_one_query_however_often_it_resumes() {
-    // The header of a body in one chunk is known only at its end.
+async fn an_entry_costs_one_certification_however_often_it_resumes() {
     let cluster = Cluster::new(130_001);
     let node = cluster.start_node().await;
     let phone = &cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1)[0];
     let first_offset = phone.body.len() - 50;
     let mut _stream = send_prefix(&node, phone, first_offset).await;
     wait_for_prefix(&node, phone, first_offset).await;
-    wait_until_async("the query has a reply", async || {
-        count_validation_replies(&cluster) > 0
-    })
-    .await;
     let last_offset = phone.body.len() - 1;
     for offset in first_offset..last_offset {
         _stream = send_range(&node, phone, offset..offset + 1).await;
         wait_for_prefix(&node, phone, offset + 1).await;
     }
+    assert_eq!(count_signed_batches(&cluster), 0);
     let receipt = send(node.build_resumed_upload(phone, last_offset)).await;
     cluster.assert_receipt(phone, &receipt.unwrap());
-    let reply_count = count_validation_replies(&cluster);
-    assert!(reply_count <= MAX_REPLIES_PER_QUERY, "{reply_count}");
+    // A hedge may send the batch to each replica.
+    let reply_count = count_signed_batches(&cluster);
+    assert!((3..=4).contains(&reply_count), "{reply_count}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

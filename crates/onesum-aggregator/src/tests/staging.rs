@@ -2,17 +2,29 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{AbortReason, RoundNumber, api};
-use onesum_testing::wait_for_value;
+use onesum_crypto::MaskedSum;
+use onesum_protocol::{AbortReason, Digest, RoundNumber, api};
+use onesum_state::ledger::RoundLog;
+use onesum_storage::testing::Fault;
+use onesum_testing::{apply_timeout, wait_for_value};
 use tokio::io::AsyncWriteExt;
 
-use super::harness::{Cluster, get_code, send};
+use super::harness::{Cluster, Phone, TestNode, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
 use crate::ingest::{CHUNK_SIZE, compute_slot_overhead};
 use crate::round::get_deadline_ms;
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
+
+/// Its nodes have three slots, and memory for only one chunk besides the current one of each.
+fn create_spilling_cluster() -> Cluster {
+    let mut cluster = Cluster::new(MULTI_CHUNK_DIMENSION);
+    cluster.settings.staging.memory_bytes =
+        Some(4 * CHUNK_SIZE as u64 + 3 * compute_slot_overhead(&cluster.trust().task));
+    cluster.settings.staging.spill_bytes = 8 * CHUNK_SIZE as u64;
+    cluster
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_broken_upload_resumes_from_any_held_offset() {
@@ -48,7 +60,7 @@ async fn a_broken_upload_resumes_from_any_held_offset() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_body_above_the_limit_of_deferred_validation_gets_a_receipt() {
+async fn a_body_of_over_16_mib_gets_a_receipt() {
     let cluster = Cluster::new(3_000_000);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1).await;
@@ -80,10 +92,7 @@ async fn a_retry_supersedes_a_silent_request_and_the_close_ends_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
-    let mut cluster = Cluster::new(MULTI_CHUNK_DIMENSION);
-    cluster.settings.staging.memory_bytes =
-        Some(4 * CHUNK_SIZE as u64 + 3 * compute_slot_overhead(cluster.trust().task.layout()));
-    cluster.settings.staging.spill_bytes = 8 * CHUNK_SIZE as u64;
+    let cluster = create_spilling_cluster();
     let node = cluster.start_node().await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 4);
     let almost_all = phones[0].body.len() - 1;
@@ -112,16 +121,42 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
     }
     cluster.upload_all(&node, &phones[3..]).await;
 
-    // A node that spills nothing must arrive at the same checkpoint.
-    let reference = Cluster::new(MULTI_CHUNK_DIMENSION);
-    reference
-        .upload_all(&reference.start_node().await, &phones)
-        .await;
-    let read_digest = async |cluster: &Cluster| {
-        let log = onesum_state::ledger::RoundLog::read(&cluster.ledger, phones[0].round, u32::MAX);
-        log.await.unwrap().list_checkpoints()[0].digest
-    };
-    assert_eq!(read_digest(&cluster).await, read_digest(&reference).await);
+    assert_checkpoint_has_bodies(&cluster, &node, &phones).await;
+}
+
+/// Asserts that the only checkpoint of the open round is the sum of the bodies of `phones`.
+async fn assert_checkpoint_has_bodies(cluster: &Cluster, node: &TestNode, phones: &[Phone]) {
+    let round = cluster.fetch_open_round(node).await;
+    let bodies = Vec::from_iter(phones.iter().map(|phone| &phone.body[round.body_offset()..]));
+    let mut sum = MaskedSum::new(&round.to_parameters());
+    sum.add_bodies(&bodies).unwrap();
+    let mut expected = vec![0; MaskedSum::get_checkpoint_size(round.task().layout())];
+    sum.write_checkpoint(&mut expected);
+    let log = RoundLog::read(&cluster.ledger, round.number(), u32::MAX).await;
+    let digest = log.unwrap().list_checkpoints()[0].digest;
+    assert_eq!(digest, Digest::hash_bytes(&expected));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_the_spill_disk_changes_after_its_validation_is_not_added() {
+    let cluster = create_spilling_cluster();
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let append = node.faults.inject_once(Fault::BlockBefore, is_append);
+    let first_upload = node.spawn_upload(&phones[0]);
+    append.wait_until_triggered().await;
+    // The first body is in the running sum, and the second waits for its commit.
+    let second_upload = node.spawn_upload(&phones[1]);
+    let state = node.state.upgrade().unwrap();
+    apply_timeout(state.commit_queue.wait_for_decided(1)).await;
+    state.staging.corrupt_spill_file();
+    append.release().await;
+
+    cluster.assert_receipt(&phones[0], &first_upload.await.unwrap().unwrap());
+    let reply = second_upload.await.unwrap();
+    assert_eq!(get_code(reply), Some(api::ErrorCode::Unavailable));
+    cluster.upload_all(&node, &phones[1..]).await;
+    assert_checkpoint_has_bodies(&cluster, &node, &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,6 +26,7 @@ async fn retries_of_a_checkpoint_take_no_further_space() {
     let _upload = node.spawn_upload(&phones[0]);
     wait_for_value(async || (outage.get_trigger_count() >= 12).then_some(())).await;
     assert!(cluster.count_blobs("checkpoints").await <= cluster.stores.len());
+    assert!(cluster.count_blobs("batches").await <= cluster.stores.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

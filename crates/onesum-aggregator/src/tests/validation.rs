@@ -1,8 +1,10 @@
 //! Faulty devices and faulty replicas. Neither may abort a round or cost an honest device its receipt.
 
+use onesum_crypto::testing::Check;
 use onesum_protocol::api::{self, ErrorCode, RefusalReason, RefusedUpload};
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Round, RoundNumber};
+use onesum_quorum::testing::ReplicaFault;
 use onesum_storage::testing::Fault;
 use onesum_storage::{Backend, Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -11,11 +13,25 @@ use tokio::io::AsyncWriteExt;
 use super::harness::{Cluster, Phone, TestNode, crash, get_code, is_append};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
 
-fn prepare_faulty_phones(cluster: &Cluster, round: &Round) -> Vec<Phone> {
+/// Returns one phone for each of [`UploadFault::ALL`].
+pub fn prepare_faulty_phones(cluster: &Cluster, round: &Round) -> Vec<Phone> {
     let devices = (0..).map(|index| cluster.enclave.fixture.derive_device(index));
     (devices.zip(UploadFault::ALL))
         .map(|(device, fault)| Phone::prepare_faulty(round, device, fault))
         .collect()
+}
+
+pub fn count_signed_batches(cluster: &Cluster) -> usize {
+    let replicas = cluster.enclave.replicas.iter();
+    replicas.map(|replica| replica.count_signed_batches()).sum()
+}
+
+/// Lists the replicas that the metrics of `node` show as faulty.
+pub async fn list_reported_replicas(node: &TestNode) -> Vec<u8> {
+    let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
+    let name = "onesum_faulty_validation_replies_total";
+    let is_reported = |index: &u8| !text.contains(&format!("{name}{{replica=\"{index}\"}} 0\n"));
+    (0..4).filter(is_reported).collect()
 }
 
 pub async fn fetch_refusals(node: &TestNode, round: RoundNumber) -> Vec<RefusedUpload> {
@@ -30,47 +46,60 @@ pub async fn assert_refused(node: &TestNode, phone: &Phone) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
+async fn faulty_uploads_are_refused_and_recorded_while_one_replica_accuses_every_proof() {
+    run_round_with_faulty_phones(Some(ReplicaFault::AccusesProofs)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn faulty_uploads_are_refused_and_recorded_while_one_replica_rejects_all_seeds() {
+    run_round_with_faulty_phones(Some(ReplicaFault::RejectsSeeds)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_percent_of_faulty_phones_of_every_kind_aborts_nothing() {
+    run_round_with_faulty_phones(None).await;
+}
+
+/// Replica 1 has `replica_fault`.
+async fn run_round_with_faulty_phones(replica_fault: Option<ReplicaFault>) {
     let cluster = Cluster::new(11);
     cluster.set_retained_rounds(1).await;
-    cluster.enclave.replicas[1].set_validation_corrupted(true);
+    cluster.enclave.replicas[1].set_fault(replica_fault);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
-    let (faulty, honest) = (
-        prepare_faulty_phones(&cluster, &round),
-        cluster.prepare_phones(&round, 1_000),
-    );
-    tokio::join!(cluster.upload_all(&node, &honest), async {
-        for phone in &faulty {
+    let mut faulty = Vec::from_iter(UploadFault::ALL.into_iter().zip(prepare_faulty_phones(&cluster, &round)));
+    // An unusable envelope is repaired, so its device becomes a member.
+    let repairable = faulty.extract_if(.., |(fault, _)| fault.failing_check() == Check::Envelope);
+    let repairable = Vec::from_iter(repairable.map(|(_, phone)| phone));
+    let mut members = cluster.prepare_phones(&round, 1_000);
+    tokio::join!(cluster.upload_all(&node, &members), async {
+        for (_, phone) in &faulty {
             assert_refused(&node, phone).await;
         }
+        cluster.upload_all(&node, &repairable).await;
     });
+    members.extend(repairable);
     cluster.close_round().await;
-    cluster.assert_published(&node, &honest).await;
+    cluster.assert_published(&node, &members).await;
 
     let refusals = fetch_refusals(&node, round.number()).await;
     assert_eq!(refusals.len(), faulty.len());
-    for (phone, fault) in faulty.iter().zip(UploadFault::ALL) {
-        let refusal = refusals
-            .iter()
-            .find(|refusal| refusal.device_id == phone.device.id())
-            .unwrap();
-        assert!(refusal.is_confirmed);
-        assert_eq!(
-            refusal.reason == RefusalReason::Commitment,
-            fault.has_valid_proof()
-        );
+    for (fault, phone) in &faulty {
+        let reason = match fault.failing_check() {
+            _ if *fault == UploadFault::NonCanonicalBody => RefusalReason::Encoding,
+            Check::Body => RefusalReason::Link,
+            Check::Proof => RefusalReason::Proof,
+            Check::Seeds | Check::Envelope => RefusalReason::Seeds,
+        };
+        let expected = RefusedUpload {
+            device_id: phone.device.id(),
+            reason,
+            is_confirmed: true,
+        };
+        assert!(refusals.contains(&expected), "{fault:?}: {refusals:?}");
     }
-    let counts = node
-        .state
-        .upgrade()
-        .unwrap()
-        .metrics
-        .faulty_validation_replies
-        .clone();
-    let is_reported =
-        ["0", "1", "2", "3"].map(|index| counts.with_label_values(&[index]).get() > 0);
-    assert_eq!(is_reported, [false, true, false, false]);
+    let expected_indexes = Vec::from_iter(replica_fault.map(|_| 1));
+    assert_eq!(list_reported_replicas(&node).await, expected_indexes);
 
     cluster.close_round().await;
     cluster.fetch_outcome(&node, RoundNumber(2)).await;
@@ -118,34 +147,27 @@ async fn refusals_outlive_the_log_and_the_loss_of_either_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_refusals_of_release_0_2_stand_and_are_listed_until_they_expire() {
+async fn the_refusals_of_release_0_2_are_listed_until_they_expire() {
     let cluster = Cluster::new(11);
     cluster.set_retained_rounds(2).await;
     let node = cluster.start_node().await;
     cluster.close_round().await;
     cluster.fetch_outcome(&node, RoundNumber(1)).await;
-    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let refusal = RefusedUpload {
-        device_id: phones[0].device.id(),
+        device_id: cluster.enclave.fixture.derive_device(0).id(),
         reason: RefusalReason::Proof,
         is_confirmed: true,
     };
     let fields = borsh::to_vec(&(7_u128, vec![refusal])).unwrap();
     let record = [b"1SLR\x01", &fields[..]].concat();
-    let keys = ["refusals/1/7/0", "refusals/2/7/0", "rounds/2/log/7/0"];
-    let write = (keys.into_iter()).fold(Transaction::new(), |write, key| {
-        write.put(key, record.clone())
-    });
+    let write = Transaction::new().put("refusals/1/7/0", record);
     let _applied = cluster.ledger.commit(write).await.unwrap();
 
-    for round in [1, 2].map(RoundNumber) {
-        assert_eq!(fetch_refusals(&node, round).await, [refusal]);
-    }
-    assert_refused(&node, &phones[0]).await;
-    for _ in 0..3 {
+    assert_eq!(fetch_refusals(&node, RoundNumber(1)).await, [refusal]);
+    for _ in 0..2 {
         cluster.close_round().await;
     }
-    wait_until_refusals_expire(&cluster, &node, RoundNumber(2)).await;
+    wait_until_refusals_expire(&cluster, &node, RoundNumber(1)).await;
     assert_eq!(cluster.ledger.scan("refusals/", "").await.unwrap(), []);
 }
 
@@ -179,7 +201,8 @@ async fn a_device_gets_one_verdict_per_round_at_all_nodes_and_none_for_damage() 
     );
 
     let honest = cluster.prepare_phones(&round, 1);
-    for index in [0, 100, honest[0].body.len() - 1] {
+    let body_offset = round.body_offset();
+    for index in [0, body_offset - 1, body_offset, honest[0].body.len() - 1] {
         let mut body = honest[0].body.to_vec();
         body[index] ^= 1;
         let damaged = Phone {
@@ -226,13 +249,13 @@ async fn a_refusal_voids_a_racing_batch_whose_other_uploads_are_checked_again() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_upload_waits_for_a_second_replica_if_the_only_one_lies() {
+async fn an_upload_waits_for_other_replicas_if_the_only_one_lies() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let mut stream = send_prefix(&node, &phones[0], 1).await;
     wait_for_prefix(&node, &phones[0], 1).await;
-    cluster.enclave.replicas[0].set_validation_corrupted(true);
+    cluster.enclave.replicas[0].set_fault(Some(ReplicaFault::RejectsSeeds));
     (1..4).for_each(|index| cluster.enclave.replicas[index].stop());
     stream.write_all(&phones[0].body[1..]).await.unwrap();
     assert!(read_reply(stream).await.contains("unavailable"));

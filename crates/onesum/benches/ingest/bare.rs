@@ -1,22 +1,20 @@
-//! The floor: one thread that decrypts, hashes and validates each upload as it arrives, and checks
-//! and adds them in batches, with the aggregator's socket and TLS settings. It has no HTTP,
-//! signatures, durability or enclave: every upload is the same one, whose reply it already holds.
+//! The floor: one thread that decrypts, hashes and validates each upload as it arrives, and adds them
+//! in batches, with the aggregator's socket and TLS settings. It has no HTTP, signatures, durability
+//! or enclave: every upload is the same one.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{BufRead, BufReader};
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use onesum_crypto::testing::{MemoryUpload, prepare_with_restarts};
-use onesum_crypto::{
-    Challenge, ClippedUpdate, Header, Layout, Reply, Responder, RoundParameters, RunningSum,
-    UploadClaim, Validator, check_batch,
-};
+use onesum_cluster::InitOptions;
+use onesum_crypto::{BodyValidator, MaskedSum};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Round, RoundNumber, Submission, UploadPrefix};
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{BurstSocket, ExpectedBytes, PeerStream, ServerTls, TlsAcceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,58 +28,38 @@ const UPLOAD_COMMAND: &str = "U";
 const PIECE_SIZE: usize = 256 << 10;
 /// What an aggregator commits at once at the default rate.
 const BATCH_LENGTH: usize = 26;
-const UPLOAD_ID: &[u8] = b"device";
-const CHALLENGE_SEED: [u8; 32] = [1; 32];
 
 /// The upload that the client and the server both derive.
 struct Sample {
-    round: RoundParameters,
-    challenge: Challenge,
-    body: Vec<u8>,
-    claim: UploadClaim,
-    reply: Reply,
+    round: Round,
+    submission: Submission,
 }
 
 impl Sample {
-    fn derive(layout: &Layout) -> anyhow::Result<Self> {
-        let round = RoundParameters::new(layout, &[0; 32]);
-        let (values, mut body) = (vec![1; layout.dimension()], vec![0; layout.upload_size()]);
-        let update = ClippedUpdate::new(layout, &values, &[], &[0; 32])?;
-        let (seed, claim) = prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body);
-        let header = Header::from_bytes(body.first_chunk().context("a body has a header")?);
-        let responder = Responder::new(NonZeroUsize::MIN);
-        Ok(Self {
-            reply: responder.answer_query(&round, UPLOAD_ID, &seed, &header, &CHALLENGE_SEED)?,
-            challenge: Challenge::new(&round, &CHALLENGE_SEED),
-            round,
-            body,
-            claim,
-        })
+    fn derive(dimension: u32) -> Self {
+        let fixture = Fixture::with_parameters(|parameters| {
+            parameters.dimension = dimension;
+            parameters.max_clients = InitOptions::DEFAULT.max_clients;
+        });
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let submission = fixture.prepare(&round, 0, &vec![1; dimension as usize]);
+        Self { round, submission }
     }
 }
 
 struct Accumulator {
-    sum: RunningSum,
-    batch: Vec<MemoryUpload<Vec<u8>>>,
+    sum: MaskedSum,
+    batch: Vec<Vec<u8>>,
     idle_buffers: Vec<Vec<u8>>,
 }
 
 impl Accumulator {
-    fn add_upload(
-        &mut self,
-        round: &RoundParameters,
-        upload: MemoryUpload<Vec<u8>>,
-    ) -> anyhow::Result<()> {
+    fn add_upload(&mut self, round: &Round, upload: Vec<u8>) -> anyhow::Result<()> {
         self.batch.push(upload);
         if self.batch.len() == BATCH_LENGTH {
-            let batch = check_batch(round, std::mem::take(&mut self.batch))?;
-            ensure!(
-                batch.refused.is_empty(),
-                "the batch check refused an upload"
-            );
-            let uploads = self.sum.add_batch(batch.accepted)?;
-            self.idle_buffers
-                .extend(uploads.into_iter().map(|upload| upload.body));
+            let bodies = self.batch.iter().map(|upload| &upload[round.body_offset()..]);
+            self.sum.add_bodies(&Vec::from_iter(bodies))?;
+            self.idle_buffers.append(&mut self.batch);
         }
         Ok(())
     }
@@ -90,11 +68,12 @@ impl Accumulator {
 /// The server, in a child process so that its CPU time is its own.
 pub struct BareServer {
     pub target: Target,
+    pub upload_size: usize,
     child: Child,
 }
 
 impl BareServer {
-    pub fn start(layout: &Layout) -> anyhow::Result<Self> {
+    pub fn start(dimension: u32) -> anyhow::Result<Self> {
         let (directory, authority) = (tempfile::tempdir()?, Authority::generate()?);
         let issued = authority.issue(&["127.0.0.1".into()], CertificateUsage::Server)?;
         let tls = locate_tls_files(directory.path());
@@ -105,20 +84,21 @@ impl BareServer {
         command
             .arg("--serve-bare")
             .arg(directory.path())
-            .args(["--dimension", &layout.dimension().to_string()]);
+            .args(["--dimension", &dimension.to_string()]);
         let mut child = command.stdout(Stdio::piped()).spawn()?;
         let port = BufReader::new(child.stdout.take().context("the output is piped")?)
             .lines()
             .next()
             .context("the bare server exited")??;
-        let body = Bytes::from(Sample::derive(layout)?.body);
+        let body = Bytes::from(Sample::derive(dimension).submission.body);
+        let upload_size = body.len();
         let target = Target::new(
             port.parse()?,
             authority.certificate_pem(),
             vec![child.id()],
             move || Ok((UPLOAD_COMMAND.into(), body.clone())),
         )?;
-        Ok(Self { target, child })
+        Ok(Self { target, upload_size, child })
     }
 }
 
@@ -129,11 +109,11 @@ impl Drop for BareServer {
 }
 
 /// Prints the port, and serves until the process is killed.
-pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
+pub fn serve(directory: &Path, dimension: u32) -> anyhow::Result<()> {
     let acceptor = locate_tls_files(directory).load_acceptor()?;
-    let sample = Rc::new(Sample::derive(layout)?);
+    let sample = Rc::new(Sample::derive(dimension));
     let accumulator = Rc::new(RefCell::new(Accumulator {
-        sum: RunningSum::new(&sample.round),
+        sum: MaskedSum::new(&sample.round.to_parameters()),
         batch: Vec::new(),
         idle_buffers: Vec::new(),
     }));
@@ -166,34 +146,37 @@ async fn serve_connection(
     let mut stream = PeerStream::new(socket);
     stream.accept_tls(&acceptor).await?;
     if [stream.read_u8().await?] == DOWNLOAD_COMMAND.as_bytes() {
-        stream.write_all(&sample.body).await?;
+        stream.write_all(&sample.submission.body).await?;
         return Ok(stream.shutdown().await?);
     }
-    let upload_size = sample.body.len();
+    let upload_size = sample.submission.body.len();
     let idle_buffer = accumulator.borrow_mut().idle_buffers.pop();
     let mut body = idle_buffer.unwrap_or_else(|| Vec::with_capacity(upload_size));
     body.clear();
-    let mut validator =
-        Validator::with_challenges([&sample.challenge; 2], UPLOAD_ID, &sample.claim);
-    let mut validated_size = 0;
+    let (round, entry) = (&sample.round, &sample.submission.entry);
+    let (mut validator, mut validated_size) = (None, round.body_offset());
     while body.len() < upload_size {
         let mut append_bytes = |bytes: &[u8]| {
             body.extend_from_slice(bytes);
             expected_bytes.set(upload_size.saturating_sub(body.len()) as u64);
-            if let Some(piece) = body[validated_size..].get(..PIECE_SIZE) {
-                validator.update(piece);
+            if let Some(validator) = &mut validator
+                && let Some(piece) = body[validated_size..].get(..PIECE_SIZE)
+            {
+                BodyValidator::update(validator, piece);
                 validated_size += PIECE_SIZE;
             }
             bytes.len()
         };
         let is_open = poll_fn(|context| stream.poll_consume(context, &mut append_bytes)).await?;
         ensure!(is_open, "the upload is incomplete");
+        if let (None, Some(prefix)) = (&validator, body.get(..round.body_offset())) {
+            validator = Some(UploadPrefix::parse(round, entry, prefix)?.create_validator());
+        }
     }
+    let mut validator = validator.context("the upload has a prefix")?;
     validator.update(&body[validated_size..]);
-    let proven = validator.finalize()?.check_reply(&sample.reply)?;
-    accumulator
-        .borrow_mut()
-        .add_upload(&sample.round, MemoryUpload { proven, body })?;
+    validator.finalize()?;
+    accumulator.borrow_mut().add_upload(round, body)?;
     stream.write_all(SUCCESS_REPLY).await?;
     Ok(stream.shutdown().await?)
 }

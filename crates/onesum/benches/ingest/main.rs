@@ -25,8 +25,7 @@ use anyhow::Context;
 use clap::Parser;
 use futures::future::try_join_all;
 use onesum_client::Client;
-use onesum_cluster::{Cluster, Enroller, InitOptions, Role};
-use onesum_crypto::Layout;
+use onesum_cluster::{Cluster, Enroller, Role};
 use onesum_protocol::{api, prepare_submission};
 use program::get_program;
 
@@ -36,7 +35,7 @@ use traffic::{Target, Traffic};
 
 #[derive(Parser)]
 struct Arguments {
-    /// Another `onesum` executable to measure beside this build, with its `onesum-enclave`
+    /// Another `onesum` executable of this upload format to measure beside this build, with its `onesum-enclave`
     #[arg(long)]
     binary: Vec<PathBuf>,
     #[arg(long, default_value_t = 2_000_000)]
@@ -53,21 +52,15 @@ struct Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let layout = Layout::for_new_task(
-        arguments.dimension as usize,
-        32,
-        InitOptions::DEFAULT.max_clients,
-        None,
-    )?;
     match &arguments.serve_bare {
-        Some(directory) => bare::serve(directory, &layout),
-        None => tokio::runtime::Runtime::new()?.block_on(compare_servers(&arguments, &layout)),
+        Some(directory) => bare::serve(directory, arguments.dimension),
+        None => tokio::runtime::Runtime::new()?.block_on(compare_servers(&arguments)),
     }
 }
 
-async fn compare_servers(arguments: &Arguments, layout: &Layout) -> anyhow::Result<()> {
-    let upload_size = layout.upload_size();
-    let bare_server = BareServer::start(layout)?;
+async fn compare_servers(arguments: &Arguments) -> anyhow::Result<()> {
+    let bare_server = BareServer::start(arguments.dimension)?;
+    let upload_size = bare_server.upload_size;
     let this_binary = PathBuf::from(get_program());
     let binaries: Vec<_> = arguments.binary.iter().chain([&this_binary]).collect();
     let aggregators = try_join_all(

@@ -33,8 +33,7 @@ pub struct Stock {
 impl Stock {
     /// Returns a full stock for `round`, which threads refill until it is closed.
     pub async fn fill(enroller: &Enroller, round: &Round) -> Arc<Self> {
-        let layout = round.task().layout();
-        let full_count = MAX_STOCK_COUNT.min(MAX_STOCK_BYTES / layout.upload_size());
+        let full_count = MAX_STOCK_COUNT.min(MAX_STOCK_BYTES / round.upload_size());
         let stock = Arc::new(Self {
             uploads: Mutex::default(),
             available: Semaphore::new(0),

@@ -11,13 +11,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::LocalBoxFuture;
-use onesum_crypto::Header;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{RoundNumber, ValidEntry};
+use onesum_protocol::{Round, RoundNumber, ValidEntry};
 use rand::prelude::*;
 use tokio::task::spawn_blocking;
 
-use super::{CHUNK_SIZE, StagedBody, Staging, StagingError, compute_slot_overhead};
+use super::{CHUNK_SIZE, StagedBody, Staging, StagingError, compute_max_upload_size, compute_slot_overhead};
 use crate::config::StagingConfig;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -70,6 +69,7 @@ struct Run<'a> {
     seed: u64,
     rng: StdRng,
     staging: &'a Staging,
+    round: &'a Round,
     uploads: &'a [Upload],
     requests: Vec<Request<'a>>,
     /// Occupies the runtime's only blocking thread until it is dropped.
@@ -79,7 +79,7 @@ struct Run<'a> {
 
 fn run_seeds(dimension: u32) -> BTreeSet<Event> {
     let fixture = Fixture::new(dimension);
-    let (round, layout) = (fixture.derive_round(ROUND), fixture.trust.task.layout());
+    let (round, task) = (fixture.derive_round(ROUND), &fixture.trust.task);
     // Each device has two entries, which replace each other in its slot.
     let prepare_upload = |index: u64| {
         let update = vec![index as i32; dimension as usize];
@@ -99,12 +99,12 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
         .unwrap();
     let _context = runtime.enter();
     let directory = tempfile::tempdir().unwrap();
-    let chunk_size = layout.upload_size().min(CHUNK_SIZE) as u64;
-    let further_chunk_count = SLOT_COUNT * (layout.upload_size().div_ceil(CHUNK_SIZE) as u64 - 1);
+    let chunk_size = compute_max_upload_size(task).min(CHUNK_SIZE) as u64;
+    let further_chunk_count = SLOT_COUNT * (compute_max_upload_size(task).div_ceil(CHUNK_SIZE) as u64 - 1);
     let mut events = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         let shared_chunk_count = seed % (further_chunk_count + 1);
-        let memory_bytes = SLOT_COUNT * (chunk_size + compute_slot_overhead(layout))
+        let memory_bytes = SLOT_COUNT * (chunk_size + compute_slot_overhead(task))
             + shared_chunk_count * chunk_size;
         let config = StagingConfig {
             memory_bytes: Some(memory_bytes),
@@ -112,12 +112,13 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
             spill_bytes: (further_chunk_count - shared_chunk_count) * chunk_size,
             spill_directory: directory.path().to_owned(),
         };
-        let staging = Staging::new(&config, memory_bytes, layout).unwrap();
+        let staging = Staging::new(&config, memory_bytes, task).unwrap();
         staging.set_round_duration(Duration::from_secs(180));
         let mut run = Run {
             seed,
             rng: StdRng::seed_from_u64(seed),
             staging: &staging,
+            round: &round,
             uploads: &uploads,
             requests: Vec::new(),
             spill_barrier: block_spills(),
@@ -161,7 +162,7 @@ impl Run<'_> {
         // Most requests are for a device's first entry, so that prefixes last.
         let entry_count = if self.rng.random_bool(0.3) { 2 } else { 1 };
         let upload = &self.uploads[self.rng.random_range(0..entry_count * DEVICE_COUNT) as usize];
-        let (staging, entry) = (self.staging, upload.entry.entry());
+        let (staging, round, entry) = (self.staging, self.round, upload.entry.entry());
         let held_bytes = staging.count_received_bytes(ROUND, entry.device_id(), Some(entry));
         let offset = match self.rng.random_range(0..8) {
             0 => 0,
@@ -171,13 +172,11 @@ impl Run<'_> {
         };
         let (frames, receiver) = unbounded();
         let response = async move {
-            let request = staging.start_request(ROUND, entry, offset)?;
+            let request = staging.start_request(round, entry, offset)?;
             // Another thread can run between these two halves of `Staging::open_writer`.
             futures::pending!();
             let writer = request.open_writer().await?;
-            let check_header =
-                |header: &Header| assert!(upload.body.starts_with(&header.to_bytes()));
-            writer.receive(receiver, check_header).await
+            writer.receive(receiver).await
         };
         self.requests.push(Request {
             upload,
@@ -188,7 +187,7 @@ impl Run<'_> {
         });
     }
 
-    /// Favours frames that end in the header, or next to the end of a chunk or of the body.
+    /// Favours frames that are short, or that end next to the end of a chunk or of the body.
     fn send_frame(&mut self, index: usize) {
         let request = &mut self.requests[index];
         let (start, body) = (request.position, &request.upload.body);
@@ -213,8 +212,9 @@ impl Run<'_> {
             Ok(body) => {
                 let (expected, mut scratch) = (&request.upload.body, Vec::new());
                 let actual = body.read_range(0..expected.len(), &mut scratch).unwrap();
-                let mut chunks = Vec::new();
-                (body.read_chunks(|chunk| chunks.extend_from_slice(chunk))).unwrap();
+                let offset = self.rng.random_range(0..expected.len());
+                let mut chunks = expected[..offset].to_vec();
+                (body.read_parts(offset, |part| chunks.extend_from_slice(part))).unwrap();
                 assert!(actual == expected && chunks == *expected, "seed {seed}");
                 match request.offset {
                     0 => Event::Completed,

@@ -76,6 +76,11 @@ impl Staging {
         self.pool.measure_usage()
     }
 
+    #[cfg(test)]
+    pub fn corrupt_spill_file(&self) {
+        self.pool.spill_file.corrupt_chunks();
+    }
+
     /// Starts or resumes the upload of `entry` at byte `offset`. A device has one upload per round
     /// here, so its earlier request, if any, fails with [`StagingError::Superseded`].
     pub async fn open_writer(
