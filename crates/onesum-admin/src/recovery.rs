@@ -152,7 +152,18 @@ impl Admin {
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
     /// new cluster id and this ledger, so each store fails every request until it is adopted. Running
     /// aggregators restart. Every round without an outcome is dropped once the replicas have signed.
-    pub async fn begin_recovery(&self, request: &LinkRequest) -> Result<ClusterMap> {
+    ///
+    /// If no replica has a ledger mark, only the stores can show that the ledger has lost a change of the
+    /// map. `local_volumes` are the disks of store servers, which need not run.
+    pub async fn begin_recovery(
+        &self,
+        request: &LinkRequest,
+        local_volumes: &[Arc<dyn Volume>],
+    ) -> Result<ClusterMap> {
+        let inspection = self.inspect_replicas().await?;
+        let has_mark = (inspection.list_records())
+            .filter(|(index, _)| !request.to_proposal().absent_indexes().contains(index))
+            .any(|(_, records)| records.is_member && records.ledger_mark.is_some());
         let (ledger_id, proposal) = (self.read_ledger_id().await?, request.to_proposal());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.read_head().await?;
@@ -162,10 +173,14 @@ impl Admin {
             if !begins_epoch(&proposal) || proposal.recovery_count <= head.links.count_recoveries() {
                 return Err(AdminError::OutdatedRequest);
             }
+            let latest = match has_mark {
+                true => ClusterMap::clone(&head.map.value),
+                false => self.find_latest_map(&head.map.value, local_volumes).await,
+            };
             let map = ClusterMap {
                 cluster_id: derive_cluster_id(proposal.digest()),
-                version: head.map.value.version.saturating_add(1),
-                ..self.bind_map(&head.map.value, &ledger_id)
+                version: latest.version.saturating_add(1),
+                ..self.bind_map(&latest, &ledger_id)
             };
             let start = head.put_map(head.build_recovery_request(request), &map);
             let _read_back = self.get_ledger().commit(start).await?;

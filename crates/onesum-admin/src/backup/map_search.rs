@@ -9,7 +9,7 @@ use onesum_state::blobs::build_outcome_group_directory;
 use onesum_state::ledger::{Head, build_ledger_start, run_transaction};
 use onesum_state::recovery::LedgerMarks;
 use onesum_storage::{
-    BlobError, BlobStore, ClusterMap, StoreAddress, Transaction, VolumeLabel, read_maps,
+    BlobError, BlobStore, ClusterMap, StoreAddress, Transaction, Volume, VolumeLabel, read_maps,
 };
 
 use crate::Admin;
@@ -122,6 +122,24 @@ impl Admin {
         };
         run_transaction(self.get_ledger(), &marks.trust, plan_update).await?;
         Ok(())
+    }
+
+    /// Returns the latest map that continues `own` and that its stores or `local_volumes` hold, or else `own`.
+    pub(crate) async fn find_latest_map(
+        &self,
+        own: &ClusterMap,
+        local_volumes: &[Arc<dyn Volume>],
+    ) -> ClusterMap {
+        let mut maps = self.survey_stores(Some(own), &[]).await.maps;
+        for volume in local_volumes {
+            maps.extend(run_volume_call(read_maps(&**volume)).await.into_iter().flatten());
+        }
+        (maps.into_iter())
+            .filter(|map| map.cluster_id == own.cluster_id || share_volume(map, own))
+            .filter(|map| map.version > own.version)
+            // Of two commands with one version, one has failed. This choice deletes no result.
+            .max_by_key(|map| (map.version, map.task.retained_rounds))
+            .unwrap_or_else(|| own.clone())
     }
 
     /// Reads the volumes at `addresses` and those of `saved_map`, and then those that their latest maps name.
