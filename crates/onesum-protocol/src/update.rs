@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zeroize::Zeroizing;
 
-use crate::{Digest, ModelDigest, SigningKey};
+use crate::{Digest, ModelDigest, SigningKey, TaskParameters, ValueType};
 
 const HASH_KEY_CONTEXT: &str = "onesum v1 update hash key";
 
@@ -67,17 +67,28 @@ pub struct UpdateNoise {
     /// The schema, whose task's members all add such noise.
     pub schema_digest: Digest,
     /// The schema's norm bound. Whether an update meets a lower one depends on its training data.
-    pub norm_bound: u64,
+    pub norm_bound: Option<u64>,
+    /// The schema's value type, which has the bounds of a task of floats.
+    pub value_type: ValueType,
     /// The zCDP of a sum, times the number of its members that add their noise. It is finite.
     pub zcdp_alone: f64,
     /// The [`hash_update`] of all values before the noise, which every encoding of the update shares.
     pub noiseless_hash: Digest,
-    /// The number of values after the weight and before the metrics.
+    /// The number of values that are neither the weight nor a metric.
     pub float_count: usize,
     /// The binary logarithm of the noise's standard deviation in those values.
     pub tensor_log_sigma: u32,
     /// The same for the weight and the metrics.
     pub scalar_log_sigma: u32,
+    /// The binary logarithm of the step to which the values are rounded after the noise.
+    pub log_step: u32,
+}
+
+impl UpdateNoise {
+    /// Whether the task has the schema's bounds, which every update with this noise meets.
+    pub fn matches_bounds(&self, parameters: &TaskParameters) -> bool {
+        (parameters.norm_bound, parameters.value_type) == (self.norm_bound, self.value_type)
+    }
 }
 
 impl Eq for UpdateNoise {}

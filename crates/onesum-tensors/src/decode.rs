@@ -10,6 +10,7 @@ use onesum_crypto::MAX_CLIENTS;
 
 use crate::float::clamp_magnitude;
 use crate::integer::{Digits, divide_rounding};
+use crate::noise::NoisePlan;
 use crate::schema::{Encoding, Segment};
 use crate::{DataType, DecodeError, Schema, Tensor, Values};
 
@@ -79,7 +80,7 @@ impl Schema {
         });
         let member_count = member_count.unwrap_or(MAX_CLIENTS);
         let max_total = f64::from(member_count) * max_weight;
-        let weight = match self.weight_encoding.decode_total(sum) {
+        let weight = match self.decode_weight(sum) {
             // Nothing limits a version 1 weight, so `max_total` may be any multiple of the true total.
             weight if weight > max_total && self.budget.is_none() => 0.0,
             weight if weight < min_total => 0.0,
@@ -92,12 +93,33 @@ impl Schema {
         };
         let float_divisor = divisor.max(self.compute_min_weight(sum, member_count));
 
+        let step_ratio = self.compute_step_ratio();
+        let restored = self.create_rotation().map(|(rotation, float_count)| {
+            let mut floats = Vec::from_iter(sum[..float_count].iter().map(|&value| value as f64));
+            rotation.restore_sum(&mut floats);
+            floats
+        });
+
         let specs = self.parameters().tensors.iter();
         let tensors = specs.zip(&self.segments).map(|(spec, segment)| {
             let sums = &sum[segment.range.clone()];
             let values = match segment.encoding {
                 Encoding::Float { clip, step } => {
-                    decode_floats(sums, spec.dtype, step / float_divisor, clip)
+                    let scale = step * step_ratio / float_divisor;
+                    match &restored {
+                        Some(floats) => decode_floats(
+                            floats[segment.range.clone()].iter().copied(),
+                            spec.dtype,
+                            scale,
+                            clip,
+                        ),
+                        None => decode_floats(
+                            sums.iter().map(|&sum| sum as f64),
+                            spec.dtype,
+                            scale,
+                            clip,
+                        ),
+                    }
                 }
                 Encoding::Integer {
                     max_magnitude,
@@ -106,12 +128,12 @@ impl Schema {
             };
             Tensor::new(&spec.name, &spec.shape[..], values)
         });
-        let metric_sums = (sum[self.tensor_range().end..].iter()).zip(&self.metric_steps);
+        let metric_sums = (sum[self.metrics_start()..].iter()).zip(&self.metric_steps);
         let metrics = (self.parameters().metrics.iter().zip(metric_sums)).map(
             |((name, &clip), (&sum, step))| {
                 (
                     name.clone(),
-                    clamp_magnitude(sum as f64 * step / divisor, clip),
+                    clamp_magnitude(sum as f64 * step * step_ratio / divisor, clip),
                 )
             },
         );
@@ -120,6 +142,16 @@ impl Schema {
             metrics: metrics.collect(),
             total_weight,
         })
+    }
+
+    /// Returns how many of the budget's steps one step of a sum stands for.
+    fn compute_step_ratio(&self) -> f64 {
+        self.get_noise_plan()
+            .map_or(1.0, NoisePlan::compute_step_ratio)
+    }
+
+    fn decode_weight(&self, sum: &[i64]) -> f64 {
+        self.weight_encoding.decode_total(&sum[self.weight_start..]) * self.compute_step_ratio()
     }
 
     /// Returns the smallest total weight at which the mean of `sum` is within `clip_norm`, apart from
@@ -140,7 +172,7 @@ impl Schema {
             .budget
             .as_ref()
             .map_or(0.0, |budget| budget.unit_radius);
-        let weight = self.weight_encoding.decode_total(sum);
+        let weight = self.decode_weight(sum);
         (self.compute_float_norm(sum) - weight * unit_radius).max(0.0)
     }
 
@@ -149,14 +181,17 @@ impl Schema {
         let sums =
             (self.segments.iter().filter(is_float)).flat_map(|segment| &sum[segment.range.clone()]);
         let squared_norm: f64 = sums.map(|&sum| sum as f64 * sum as f64).sum();
-        squared_norm.sqrt()
+        squared_norm.sqrt() * self.compute_step_ratio()
     }
 }
 
-fn decode_floats(sums: &[i64], dtype: DataType, scale: f64, clip: f64) -> Values<'static> {
-    let means = sums
-        .iter()
-        .map(|&sum| clamp_magnitude(sum as f64 * scale, clip));
+fn decode_floats(
+    sums: impl Iterator<Item = f64>,
+    dtype: DataType,
+    scale: f64,
+    clip: f64,
+) -> Values<'static> {
+    let means = sums.map(|sum| clamp_magnitude(sum * scale, clip));
     match dtype {
         DataType::Float16 => means.map(f16::from_f64).collect::<Vec<_>>().into(),
         DataType::BFloat16 | DataType::Float32 => {

@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zeroize::Zeroizing;
 
-use crate::float::{NotFinite, Quantizer, sum_clipped_squares};
+use crate::float::{NotFinite, Quantizer, scale_clipped, sum_clipped_squares};
 use crate::integer::Digits;
 use crate::noise::add_update_noise;
 use crate::schema::Encoding;
@@ -40,8 +40,8 @@ impl Schema {
         self.encode_with_metrics(tensors, &BTreeMap::new(), weight, device_key, model)
     }
 
-    /// Matches `tensors` and `metrics` by name, then clips, weights, rounds and flattens them, and
-    /// adds the schema's noise. The update is bound to `model`, on which its values do not depend.
+    /// Matches `tensors` and `metrics` by name, then clips, weights, flattens, rotates and rounds them,
+    /// and adds the schema's noise. The update is bound to `model`, on which its values do not depend.
     ///
     /// The rounding is pseudorandom, keyed by `device_key` and by each tensor's contents. The same
     /// tensors therefore give the same update before noise, which the client refuses to put into a
@@ -86,8 +86,8 @@ impl Schema {
         let is_evaluation = noise_plan.is_none()
             && weight > 0
             && values[self.tensor_range()].iter().all(|&value| value == 0);
-        let noise_with_bound = noise_plan.zip(self.compute_norm_bound());
-        let noise = noise_with_bound.map(|(plan, norm_bound)| {
+        let noise = noise_plan.map(|plan| {
+            let norm_bound = self.compute_norm_bound();
             let noiseless_hash = hash_update(device_key, &values);
             let noise = plan.describe_noise(self.digest(), norm_bound, noiseless_hash);
             add_update_noise(&noise, &mut values);
@@ -131,7 +131,10 @@ impl Schema {
                 };
                 encode_floats(floats, quantizer, output)
             };
-        self.weight_encoding.encode_weight(weight, values);
+        (self.weight_encoding).encode_weight(weight, &mut values[self.weight_start..]);
+        let rotation = self.create_rotation();
+        let mut unrotated =
+            Zeroizing::new(vec![0.0; rotation.as_ref().map_or(0, |(_, count)| *count)]);
         let norm_scale = self.compute_norm_scale(tensors);
         let mut clipping = Clipping {
             counts: Vec::new(),
@@ -143,12 +146,15 @@ impl Schema {
             match segment.encoding {
                 Encoding::Float { clip, step } => {
                     let scale = norm_scale * f64::from(weight) / step;
-                    let count =
-                        quantize_floats(&tensor.values, segment.range.start, clip, scale, output)
-                            .map_err(|NotFinite(index)| EncodeError::NotFinite {
-                            name: name(),
-                            index,
-                        })?;
+                    let range = segment.range.clone();
+                    let count = match rotation {
+                        Some(_) => scale_floats(&tensor.values, clip, scale, &mut unrotated[range]),
+                        None => quantize_floats(&tensor.values, range.start, clip, scale, output),
+                    };
+                    let count = count.map_err(|NotFinite(index)| EncodeError::NotFinite {
+                        name: name(),
+                        index,
+                    })?;
                     clipping.counts.extend((count > 0).then(|| (name(), count)));
                 }
                 Encoding::Integer {
@@ -164,8 +170,20 @@ impl Schema {
                 }
             }
         }
+        if let Some((rotation, float_count)) = rotation {
+            let mut floats = unrotated;
+            rotation.rotate_update(&mut floats);
+            quantize_floats(
+                &floats[..].into(),
+                0,
+                f64::MAX,
+                1.0,
+                &mut values[..float_count],
+            )
+            .unwrap_or_else(|_| unreachable!("a rotation of clipped floats is finite"));
+        }
         let metric_specs = self.parameters().metrics.iter().zip(&self.metric_steps);
-        for (((name, &clip), step), index) in metric_specs.zip(self.tensor_range().end..) {
+        for (((name, &clip), step), index) in metric_specs.zip(self.metrics_start()..) {
             let metric = (metrics.get(name).copied()).unwrap_or(clipping.is_norm_clipped.into());
             let (scale, output) = (f64::from(weight) / step, &mut values[index..=index]);
             quantize_floats(&[metric][..].into(), index, clip, scale, output)
@@ -294,6 +312,23 @@ fn compute_squared_norm(values: &Values<'_>, clip: f64) -> f64 {
         Values::Float16(values) => sum_clipped_squares(values, clip),
         Values::Float32(values) => sum_clipped_squares(values, clip),
         Values::Float64(values) => sum_clipped_squares(values, clip),
+        Values::Int32(_) | Values::Int64(_) => {
+            unreachable!("the type was checked against the schema")
+        }
+    }
+}
+
+fn scale_floats(
+    values: &Values<'_>,
+    clip: f64,
+    scale: f64,
+    output: &mut [f64],
+) -> Result<usize, NotFinite> {
+    match values {
+        Values::BFloat16(values) => scale_clipped(values, clip, scale, output),
+        Values::Float16(values) => scale_clipped(values, clip, scale, output),
+        Values::Float32(values) => scale_clipped(values, clip, scale, output),
+        Values::Float64(values) => scale_clipped(values, clip, scale, output),
         Values::Int32(_) | Values::Int64(_) => {
             unreachable!("the type was checked against the schema")
         }

@@ -1,7 +1,7 @@
 //! Errors name the tensor and the index, but never a value, because an update is secret.
 
 use onesum_crypto::{LayoutError, MAX_CLIENTS};
-use onesum_protocol::{Digest, MIN_MEMBER_COUNT};
+use onesum_protocol::{Digest, MIN_MEMBER_COUNT, ValueType};
 
 use crate::DataType;
 use crate::schema::{MAX_METRIC_COUNT, NOISE_MULTIPLIERS};
@@ -15,7 +15,7 @@ pub enum SchemaError {
     #[error("the schema has format version {0}, which this release cannot read; upgrade onesum")]
     UnsupportedVersion(u32),
     #[error(
-        "the schema has format version 1, in which one device can rescale the mean; set \"version\" to 2 for a new task, a clip_norm, noise or metrics"
+        "the schema has format version 1, in which one device can rescale the mean; set \"version\" to 3 for a new task, a clip_norm, noise or metrics"
     )]
     ObsoleteVersion,
     #[error(
@@ -96,6 +96,17 @@ pub enum TaskMismatch {
         "the task was created with format version 1 of this schema; load the task's schema file with from_json, or create a new task"
     )]
     Version1,
+    #[error(
+        "the task was created with format version 2 of this schema; load the task's schema file with from_json, or create a new task"
+    )]
+    Version2,
+    #[error(
+        "the task has value_type {actual:?}, but its schema needs {expected:?}; create it with `onesum init --schema FILE`"
+    )]
+    ValueType {
+        actual: ValueType,
+        expected: ValueType,
+    },
     #[error(
         "the task was created before schemas had a noise_multiplier; load the task's schema file, without that key, with from_json, or create a new task"
     )]
@@ -179,7 +190,7 @@ pub enum DecodeError {
     #[error("the sum has {actual} values, but the schema's dimension is {expected}")]
     WrongLength { expected: usize, actual: usize },
     #[error(
-        "the schema has format version 1, with which one device can rescale or void the mean undetected; move to a new task with a version 2 schema, or take that risk with accept_unbounded_weight (--accept-unbounded-weight)"
+        "the schema has format version 1, with which one device can rescale or void the mean undetected; move to a new task with a version 3 schema, or take that risk with accept_unbounded_weight (--accept-unbounded-weight)"
     )]
     UnboundedWeight,
 }

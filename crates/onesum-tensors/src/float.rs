@@ -41,12 +41,8 @@ impl Quantizer<'_> {
         {
             self.rng.fill(&mut random[..input.len()]);
             let outlier_count = self.quantize_block(input, &random, output);
-            if outlier_count > 0
-                && let Some(index) = input.iter().position(|&value| !value.into().is_finite())
-            {
-                return Err(NotFinite(block_index * BLOCK_LENGTH + index));
-            }
-            clipped_count += outlier_count;
+            clipped_count += check_finite(input, outlier_count)
+                .map_err(|NotFinite(index)| NotFinite(block_index * BLOCK_LENGTH + index))?;
         }
         Ok(clipped_count)
     }
@@ -96,6 +92,35 @@ impl Quantizer<'_> {
         }
         outlier_count
     }
+}
+
+/// Writes `input` after clipping and scaling, and returns how many values were clipped.
+pub(crate) fn scale_clipped<T: Copy + Into<f64>>(
+    input: &[T],
+    clip: f64,
+    scale: f64,
+    output: &mut [f64],
+) -> Result<usize, NotFinite> {
+    let mut outlier_count = 0;
+    for (&value, output) in input.iter().zip(output) {
+        let clipped = clamp_magnitude(value.into(), clip);
+        outlier_count += usize::from(clipped != value.into());
+        *output = clipped * scale;
+    }
+    check_finite(input, outlier_count)
+}
+
+/// Returns `outlier_count`, unless an outlier of `input` is NaN or infinite.
+fn check_finite<T: Copy + Into<f64>>(
+    input: &[T],
+    outlier_count: usize,
+) -> Result<usize, NotFinite> {
+    if outlier_count > 0
+        && let Some(index) = input.iter().position(|&value| !value.into().is_finite())
+    {
+        return Err(NotFinite(index));
+    }
+    Ok(outlier_count)
 }
 
 /// Returns the squared norm of `input` after clipping. A NaN counts as `clip`.

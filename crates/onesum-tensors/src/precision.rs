@@ -1,56 +1,81 @@
 //! The default `value_bits`, which trades a large model's precision for the size of its upload.
 
-use onesum_crypto::Layout;
+use onesum_crypto::{Layout, LayoutOptions, RoundParameters, TaskShape, ValueRange};
+use onesum_protocol::ValueType;
 
+use crate::budget::MIN_LEVEL;
 use crate::{Schema, SchemaParameters};
 
-/// The shape whose honest sums of 32-bit values need an upload of 14.0 MB.
-const REFERENCE_DIMENSION: usize = 2_000_000;
+const MAX_UPLOAD_SIZE: usize = 6_500_000;
 const REFERENCE_MAX_CLIENTS: u32 = 65_535;
+const REFERENCE_SEED_COUNT: usize = 4;
 
-/// The fewest steps up to a float's clip at a weight of 1, as in a signed byte.
-const MIN_UNIT_LEVEL: f64 = 127.0;
+/// With a `clip_norm`: the level of an update of weight 1. A mean of 1,000 such updates then has an
+/// error of at most 6% of `clip_norm`, which is twice what their selection can cause.
+const MIN_UNIT_LEVEL: f64 = 0.25;
+
+/// Without a `clip_norm`, typical floats may be far below their clip. They keep 19 bits, and 8 at a weight of 1.
+const MIN_CLIP_LEVEL: f64 = ((1 << 18) - 1) as f64;
+const MIN_UNIT_CLIP_LEVEL: f64 = 127.0;
 
 impl Schema {
-    /// Lowers `value_bits` until an upload is no larger than 14.0 MB, or than one of as many 32-bit
-    /// integers. It stops where an update of weight 1 would have fewer than 8 bits. A version 1
-    /// schema is unchanged, and so is one with noise, whose size follows from the noise.
+    /// Lowers `value_bits` until an upload is no larger than 6.5 MB, or until fewer bits would erase
+    /// the updates that the clips and `max_weight` permit. Only a schema of rotated floats changes: the
+    /// size of one with noise follows from the noise.
     #[must_use]
     pub fn limit_upload_size(self) -> Self {
-        let Some(own_size) =
-            (self.compute_upload_size()).filter(|_| self.get_noise_plan().is_none())
-        else {
+        let max_weight = f64::from(self.parameters().max_weight);
+        let min_level = match self.parameters().clip_norm {
+            Some(_) => MIN_LEVEL.max(MIN_UNIT_LEVEL * max_weight),
+            None => MIN_CLIP_LEVEL.max(MIN_UNIT_CLIP_LEVEL * max_weight),
+        };
+        let Some((_, mut size)) = self.measure_upload() else {
             return self;
         };
-        let dimension = self.dimension().max(REFERENCE_DIMENSION);
-        let reference = Layout::new(dimension, i32::BITS, REFERENCE_MAX_CLIENTS, None);
-        let max_size = reference.map_or(own_size, |layout| layout.upload_size());
-        let min_level = MIN_UNIT_LEVEL * f64::from(self.parameters().max_weight);
-        let candidates = (2..=self.parameters().value_bits)
-            .rev()
-            .map(|value_bits| SchemaParameters {
+        let mut best = self;
+        for value_bits in (2..best.parameters().value_bits).rev() {
+            if size <= MAX_UPLOAD_SIZE {
+                break;
+            }
+            let parameters = SchemaParameters {
                 value_bits,
-                ..self.parameters().clone()
-            })
-            .take_while(|parameters| own_size > max_size && parameters.max_level() >= min_level)
-            .filter_map(|parameters| {
-                let schema = Self::new(parameters).ok()?;
-                Some((schema.compute_upload_size()?.max(max_size), schema))
-            });
-        // The first minimum has the most bits.
-        let best = candidates.min_by_key(|&(size, _)| size);
-        best.map_or(self, |(_, schema)| schema)
+                ..best.parameters().clone()
+            };
+            let Ok(candidate) = Self::new(parameters) else {
+                break;
+            };
+            match candidate.measure_upload() {
+                Some((level, _)) if f64::from(level) < min_level => break,
+                Some((_, smaller_size)) if smaller_size < size => {
+                    (best, size) = (candidate, smaller_size)
+                }
+                _ => (),
+            }
+        }
+        best
     }
 
-    /// Returns `None` for version 1, which does not determine its task's layout.
-    fn compute_upload_size(&self) -> Option<usize> {
-        let norm_bound = Some(self.compute_norm_bound()?);
-        let layout = Layout::new(
-            self.dimension(),
-            self.task_value_bits(),
-            REFERENCE_MAX_CLIENTS,
-            norm_bound,
-        );
-        Some(layout.ok()?.upload_size())
+    /// Returns the level and the upload size of rotated floats.
+    fn measure_upload(&self) -> Option<(u32, usize)> {
+        let ValueType::Floats {
+            level,
+            scalar_count,
+            scalar_bound,
+        } = self.value_type()
+        else {
+            return None;
+        };
+        let task = TaskShape {
+            dimension: self.dimension() - scalar_count as usize,
+            max_clients: REFERENCE_MAX_CLIENTS,
+            value_range: ValueRange::Floats {
+                level,
+                scalar_count,
+                scalar_bound,
+            },
+        };
+        let layout = Layout::new(&task, &LayoutOptions::default()).ok()?;
+        let round = RoundParameters::new(&layout, REFERENCE_SEED_COUNT, &[0; 32], &[0; 32]).ok()?;
+        Some((level, round.upload_size()))
     }
 }

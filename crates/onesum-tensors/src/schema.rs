@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use half::f16;
-use onesum_crypto::{Layout, MAX_CLIENTS, MAX_DIMENSION};
-use onesum_protocol::{Digest, MIN_MEMBER_COUNT};
+use onesum_crypto::{LayoutError, MAX_CLIENTS, MAX_DIMENSION, Rotation};
+use onesum_protocol::{Digest, MIN_MEMBER_COUNT, ValueType};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{MAX_VALUE, NormBudget};
@@ -19,6 +19,7 @@ const MIN_CLIP: f64 = 1e-30;
 const MAX_CLIP: f64 = 1e30;
 
 const V2_CONTEXT: &str = "onesum v2 tensor schema";
+const V3_CONTEXT: &str = "onesum v3 tensor schema";
 
 const INFALLIBLE: &str = "every field has a JSON representation";
 
@@ -31,7 +32,8 @@ pub(crate) const MAX_METRIC_COUNT: usize = 64;
 /// A schema as its author writes it. [`Schema::new`] validates it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SchemaParameters {
-    /// The precision of a float within its clip, at `max_weight`, including the sign.
+    /// The precision of a float within its clip, at `max_weight`, including the sign. More than 29
+    /// bits add none to a float that has the root mean square of the largest update.
     pub value_bits: u32,
     /// The largest weight of one update. The rounding step is proportional to it.
     pub max_weight: u32,
@@ -101,8 +103,8 @@ impl TensorSpec {
     }
 }
 
-/// A validated schema. An update holds the weight, then the tensors, then the metrics, each in
-/// ascending order of name.
+/// A validated schema. An update holds the float tensors, the integer tensors, the weight and the
+/// metrics, each in ascending order of name. In an integer task, the weight precedes all tensors.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Schema {
     parameters: SchemaParameters,
@@ -110,6 +112,8 @@ pub struct Schema {
     /// Version 1 has none.
     pub(crate) budget: Option<NormBudget>,
     pub(crate) weight_encoding: WeightEncoding,
+    /// The index of the weight in an update.
+    pub(crate) weight_start: usize,
     /// In the order of `parameters.tensors`.
     pub(crate) segments: Vec<Segment>,
     /// The weighted value of one integer step, in the order of `parameters.metrics`.
@@ -156,6 +160,8 @@ pub(crate) enum Version {
     /// `min_member_count` and `metrics`, in the file and in the digest.
     V2WithoutNoise,
     V2,
+    /// Rotated or noisy floats in coarse steps, and a run of scalars.
+    V3,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,7 +186,7 @@ struct SchemaFile {
 impl Schema {
     /// Validates `parameters`.
     pub fn new(parameters: SchemaParameters) -> Result<Self, SchemaError> {
-        Self::with_version(parameters, Version::V2)
+        Self::with_version(parameters, Version::V3)
     }
 
     pub(crate) fn with_version(
@@ -202,7 +208,7 @@ impl Schema {
             limits.push((spec.name.as_str(), count_elements(spec)?, limit));
         }
         let budget = (version != Version::V1)
-            .then(|| NormBudget::new(&parameters, &limits))
+            .then(|| NormBudget::new(&parameters, &limits, version))
             .transpose()?;
 
         let weight_encoding = match &budget {
@@ -212,12 +218,23 @@ impl Schema {
                 parameters.value_bits - 1,
             )),
         };
-        let mut dimension = weight_encoding.value_count();
+        let has_scalar_run = (budget.as_ref()).is_some_and(NormBudget::has_scalar_run);
+        let is_float = |limit| matches!(limit, Limit::Clip(_));
+        // With a run of scalars, `dimension` counts only the floats at first, and the integers follow.
+        let (mut dimension, mut integers_end) = match &budget {
+            Some(budget) if has_scalar_run => (0, budget.float_count as usize),
+            _ => (weight_encoding.value_count(), 0),
+        };
         let (mut segments, mut canonical_tensors) = (Vec::new(), Vec::new());
         for ((index, spec), (name, element_count, limit)) in sorted.into_iter().zip(limits) {
             let encoding = choose_encoding(limit, &parameters, budget.as_ref());
-            let segment = Segment::new(name, element_count, encoding, dimension)?;
-            dimension = segment.range.end;
+            let end = if has_scalar_run && !is_float(limit) {
+                &mut integers_end
+            } else {
+                &mut dimension
+            };
+            let segment = Segment::new(name, element_count, encoding, *end)?;
+            *end = segment.range.end;
             let bound = match limit {
                 Limit::Clip(clip) => clip.to_bits(),
                 Limit::Magnitude(max_magnitude) => max_magnitude,
@@ -227,15 +244,19 @@ impl Schema {
             segments.push((index, segment));
         }
         segments.sort_by_key(|&(index, _)| index);
+        if has_scalar_run {
+            dimension = integers_end + weight_encoding.value_count();
+        }
         let metric_steps: Vec<_> = (budget.iter())
             .flat_map(|budget| {
                 (parameters.metrics.values()).map(|&clip| budget.compute_metric_step(clip))
             })
             .collect();
         dimension += metric_steps.len();
-        if let Some(name) = (parameters.metrics.keys().last()).filter(|_| dimension > MAX_DIMENSION)
-        {
-            return Err(SchemaError::TooLarge(name.clone()));
+        if dimension > MAX_DIMENSION {
+            let last_name = parameters.metrics.keys().last().map(String::as_str);
+            let name = last_name.unwrap_or(canonical_tensors[canonical_tensors.len() - 1].0);
+            return Err(SchemaError::TooLarge(name.into()));
         }
         let fields = (
             parameters.value_bits,
@@ -249,7 +270,7 @@ impl Schema {
                 Version::V2WithoutNoise => {
                     Digest::hash_in_context(V2_CONTEXT, &(fields, clip_norm))
                 }
-                Version::V2 => {
+                Version::V2 | Version::V3 => {
                     let noise = (parameters.noise_multiplier > 0.0).then(|| {
                         let multiplier = parameters.noise_multiplier.to_bits();
                         (multiplier, parameters.get_min_member_count())
@@ -258,7 +279,12 @@ impl Schema {
                         .map(|(name, clip)| (name, clip.to_bits()))
                         .collect();
                     let fields = (fields, clip_norm, noise, metrics);
-                    Digest::hash_in_context(V2_CONTEXT, &fields)
+                    let context = if version == Version::V2 {
+                        V2_CONTEXT
+                    } else {
+                        V3_CONTEXT
+                    };
+                    Digest::hash_in_context(context, &fields)
                 }
             },
             segments: segments.into_iter().map(|(_, segment)| segment).collect(),
@@ -266,6 +292,7 @@ impl Schema {
             version,
             budget,
             weight_encoding,
+            weight_start: integers_end,
             metric_steps,
             accepts_unbounded_weight: false,
             dimension,
@@ -282,14 +309,15 @@ impl Schema {
         let text = text.trim_start_matches('\u{feff}');
         let reject = |error: serde_json::Error| SchemaError::Json(error.to_string());
         let Header { version } = serde_json::from_str(text).map_err(reject)?;
-        if !(1..=2).contains(&version) {
+        if !(1..=3).contains(&version) {
             return Err(SchemaError::UnsupportedVersion(version));
         }
         let file: SchemaFile = serde_json::from_str(text).map_err(reject)?;
         let version = match (version, file.noise_multiplier) {
             (1, _) => Version::V1,
-            (_, Some(_)) => Version::V2,
-            _ if file.min_member_count.is_none() && file.metrics.is_empty() => {
+            (2, Some(_)) => Version::V2,
+            (_, Some(_)) => Version::V3,
+            (2, None) if file.min_member_count.is_none() && file.metrics.is_empty() => {
                 Version::V2WithoutNoise
             }
             _ => return Err(SchemaError::NoNoiseMultiplier),
@@ -321,12 +349,17 @@ impl Schema {
     fn to_file(&self) -> SchemaFile {
         let parameters = self.parameters.clone();
         SchemaFile {
-            version: if self.version == Version::V1 { 1 } else { 2 },
+            version: match self.version {
+                Version::V1 => 1,
+                Version::V2WithoutNoise | Version::V2 => 2,
+                Version::V3 => 3,
+            },
             value_bits: parameters.value_bits,
             max_weight: parameters.max_weight,
             clip: parameters.clip,
             clip_norm: parameters.clip_norm,
-            noise_multiplier: (self.version == Version::V2).then_some(parameters.noise_multiplier),
+            noise_multiplier: matches!(self.version, Version::V2 | Version::V3)
+                .then_some(parameters.noise_multiplier),
             min_member_count: parameters.min_member_count,
             tensors: parameters.tensors,
             metrics: parameters.metrics,
@@ -352,9 +385,24 @@ impl Schema {
         self.budget.as_ref()?.noise_plan.as_ref()
     }
 
-    /// The values of all tensors, which are between the weight and the metrics.
+    /// Returns the rotation of the floats, which start an update, and their number.
+    pub(crate) fn create_rotation(&self) -> Option<(Rotation, usize)> {
+        let budget = self.budget.as_ref()?;
+        let float_count = budget.float_count as usize;
+        matches!(budget.value_type, ValueType::Floats { .. })
+            .then(|| (Rotation::new(float_count, &self.digest.0), float_count))
+    }
+
+    /// The values of all tensors.
     pub(crate) fn tensor_range(&self) -> Range<usize> {
-        self.weight_encoding.value_count()..self.dimension - self.metric_steps.len()
+        match self.weight_start {
+            0 => self.weight_encoding.value_count()..self.metrics_start(),
+            weight_start => 0..weight_start,
+        }
+    }
+
+    pub(crate) fn metrics_start(&self) -> usize {
+        self.dimension - self.metric_steps.len()
     }
 }
 
@@ -385,7 +433,9 @@ impl Segment {
 
 /// Checks what does not concern a single tensor.
 fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(), SchemaError> {
-    Layout::new(1, parameters.value_bits, MIN_MEMBER_COUNT, None)?;
+    if !(2..=i32::BITS).contains(&parameters.value_bits) {
+        return Err(LayoutError::ValueBits(parameters.value_bits).into());
+    }
     check_clip(parameters.clip, MAX_CLIP, || {
         "the clip of the schema".into()
     })?;
@@ -413,7 +463,7 @@ fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(
     }
     let maximum = match version {
         Version::V1 => u32::MAX,
-        Version::V2WithoutNoise | Version::V2 => MAX_VALUE,
+        _ => MAX_VALUE,
     };
     let max_weight = parameters.max_weight;
     if !(1..=maximum).contains(&max_weight) {

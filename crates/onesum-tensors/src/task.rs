@@ -1,6 +1,6 @@
 //! The task parameters that follow from a schema, and the checks of a task against them.
 
-use onesum_protocol::Task;
+use onesum_protocol::{Task, ValueType};
 
 use crate::schema::Version;
 use crate::{Schema, SchemaError, SchemaParameters, TaskMismatch};
@@ -19,16 +19,19 @@ impl Schema {
         }
     }
 
-    /// Returns the `norm_bound` of a new task. `requested` is one that the user named, if any.
-    pub fn select_norm_bound(&self, requested: Option<u64>) -> Result<u64, SchemaError> {
-        if self.version == Version::V2WithoutNoise {
-            return Err(SchemaError::NoNoiseMultiplier);
-        }
-        let norm_bound = self
-            .compute_norm_bound()
-            .ok_or(SchemaError::ObsoleteVersion)?;
-        match requested {
-            Some(requested) if requested != norm_bound => {
+    /// The task's `value_type`.
+    pub fn value_type(&self) -> ValueType {
+        (self.budget.as_ref()).map_or(ValueType::Integers, |budget| budget.value_type)
+    }
+
+    /// Returns the `norm_bound` of a new task, which a task of floats lacks. `requested` is one that the
+    /// user named, if any.
+    pub fn select_norm_bound(&self, requested: Option<u64>) -> Result<Option<u64>, SchemaError> {
+        let norm_bound = self.compute_norm_bound();
+        match (self.version, requested) {
+            (Version::V1, _) => Err(SchemaError::ObsoleteVersion),
+            (Version::V2WithoutNoise, _) => Err(SchemaError::NoNoiseMultiplier),
+            (_, Some(requested)) if Some(requested) != norm_bound => {
                 Err(SchemaError::ConflictingNormBound(requested))
             }
             _ => Ok(norm_bound),
@@ -65,7 +68,7 @@ impl Schema {
         if actual < expected {
             return Err(TaskMismatch::MinMemberCount { actual, expected });
         }
-        let actual = task.layout().norm_bound();
+        let actual = task.parameters().norm_bound;
         match (self.compute_norm_bound(), actual) {
             (Some(expected), _) if actual != Some(expected) => {
                 Err(TaskMismatch::NormBound { actual, expected })
@@ -106,14 +109,20 @@ impl Schema {
             if is_expected(Version::V2WithoutNoise, value_bits) {
                 return Err(TaskMismatch::NoNoiseMultiplier);
             }
+            // The default `value_bits` of version 2 was another one for a large model.
+            if (2..=i32::BITS).any(|value_bits| is_expected(Version::V2, value_bits))
+                && self.version == Version::V3
+            {
+                return Err(TaskMismatch::Version2);
+            }
             return Err(TaskMismatch::Digest { expected, actual });
         }
-        let layout = task.layout();
+        let parameters = task.parameters();
         for (field, task_value, schema_value) in [
-            ("dimension", layout.dimension(), self.dimension()),
+            ("dimension", parameters.dimension as usize, self.dimension()),
             (
                 "value_bits",
-                layout.value_bits() as usize,
+                parameters.value_bits as usize,
                 self.task_value_bits() as usize,
             ),
         ] {
@@ -125,11 +134,17 @@ impl Schema {
                 });
             }
         }
+        if parameters.value_type != self.value_type() {
+            return Err(TaskMismatch::ValueType {
+                actual: parameters.value_type,
+                expected: self.value_type(),
+            });
+        }
         Ok(())
     }
 
-    /// Version 1 determines no bound.
+    /// Version 1 determines no bound, and a task of floats has none.
     pub(crate) fn compute_norm_bound(&self) -> Option<u64> {
-        (self.budget.as_ref()).map(|budget| budget.compute_norm_bound(self.dimension()))
+        (self.budget.as_ref()).and_then(|budget| budget.compute_norm_bound(self.dimension()))
     }
 }

@@ -11,8 +11,7 @@ use crate::noise::add_update_noise;
 /// An update that is ready to submit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedUpdate {
-    /// [`dimension`](crate::Schema::dimension) values, within the task's `value_bits` and, from format version 2
-    /// on, its `norm_bound`.
+    /// [`dimension`](crate::Schema::dimension) values, which fit the task's range and bounds.
     pub values: EncodedValues,
     /// Each tensor that had values beyond its clip, with their number, in the schema's order.
     pub clipped_counts: Vec<(String, usize)>,

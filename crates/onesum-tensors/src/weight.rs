@@ -1,4 +1,4 @@
-//! The exact weight, as the first values of an update.
+//! The exact weight.
 
 use crate::integer::Digits;
 
