@@ -1,17 +1,17 @@
 //! The stored batches and forwarded envelopes, from which any replica can compute its sum again.
 
+use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{AbortReason, Device, RoundNumber};
 use onesum_quorum::testing::TestReplicas;
+use onesum_state::blobs::list_round_blobs;
+use onesum_state::ledger::RoundLog;
 use onesum_storage::Backend;
+use onesum_storage::BlobName;
+use onesum_storage::CheckpointStore;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_until_async;
-use onesum_storage::BlobName;
-use onesum_state::ledger::RoundLog;
-use onesum_storage::CheckpointStore;
-use onesum_state::blobs::list_round_blobs;
-use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::harness::{Cluster, Phone, TestNode, crash, get_code};
@@ -19,11 +19,15 @@ use super::store_faults::assert_round_stays_pending;
 
 /// Waits until a probe of `node` that starts after this call shows every replica as fully repaired.
 pub async fn wait_for_repair(node: &TestNode) {
-    let (probe, started_at) = (node.state.upgrade().unwrap().replica_probe.clone(), Instant::now());
+    let (probe, started_at) = (
+        node.state.upgrade().unwrap().replica_probe.clone(),
+        Instant::now(),
+    );
     wait_until_async("every replica is repaired", async || {
         probe.get_report().is_some_and(|report| {
             report.started_at > started_at
-                && (report.states.iter()).all(|state| state.as_ref().is_ok_and(|one| !one.needs_repair))
+                && (report.states.iter())
+                    .all(|state| state.as_ref().is_ok_and(|one| !one.needs_repair))
         })
     })
     .await;
@@ -99,7 +103,11 @@ async fn receipts_survive_the_replacement_of_every_replica_and_store_in_turn() {
 
 async fn list_blob_names(cluster: &Cluster) -> Vec<BlobName> {
     let log = RoundLog::read(&cluster.ledger, RoundNumber::FIRST, u32::MAX);
-    let stores = cluster.open_dependencies(&Default::default()).blobs.stores().clone();
+    let stores = cluster
+        .open_dependencies(&Default::default())
+        .blobs
+        .stores()
+        .clone();
     let store = CheckpointStore::new(stores);
     let locations = list_round_blobs(&store, &log.await.unwrap()).await;
     Vec::from_iter(locations.unwrap().into_iter().map(|location| location.name))
@@ -113,10 +121,14 @@ async fn six_replicas_publish_after_two_disks_are_lost_at_once() {
     let node = cluster.start_node().await;
     let mut phones = cluster.fill_round(&node, 1_000).await;
     phones.extend(add_inconsistent_members(&cluster, &node).await);
-    cluster.enclave.replicas[..2].iter().for_each(|replica| replica.wipe());
+    cluster.enclave.replicas[..2]
+        .iter()
+        .for_each(|replica| replica.wipe());
     wait_for_repair(&node).await;
     restart_replicas(&cluster);
-    cluster.enclave.replicas[4..].iter().for_each(|replica| replica.stop());
+    cluster.enclave.replicas[4..]
+        .iter()
+        .for_each(|replica| replica.stop());
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
 }
@@ -150,7 +162,10 @@ async fn an_upload_for_replaced_keys_is_repaired_or_else_gets_no_verdict() {
             cluster.upload_all(&node, &phones[..1]).await;
         }
     }
-    assert_eq!(get_code(node.upload(&phones[1]).await), Some(ErrorCode::StaleRoundKeys));
+    assert_eq!(
+        get_code(node.upload(&phones[1]).await),
+        Some(ErrorCode::StaleRoundKeys)
+    );
     wait_until_async("a new upload of the device has a receipt", async || {
         let round = cluster.fetch_open_round(&node).await;
         let phone = Phone::prepare(&round, phones[1].device.clone());
@@ -175,5 +190,7 @@ async fn lost_batch_files_stall_a_round_until_the_operator_aborts_it() {
     cluster.close_round().await;
     assert_round_stays_pending(&cluster, &node, RoundNumber::FIRST).await;
     cluster.abort_round(1).await.unwrap();
-    cluster.assert_aborted(&node, 1, AbortReason::StorageLost).await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
 }

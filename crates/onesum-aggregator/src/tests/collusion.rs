@@ -38,7 +38,8 @@ async fn a_replica_that_lies_about_rows_seeds_or_sums_aborts_no_round() {
         let mut members = cluster.fill_round(&node, 1_000).await;
         // Replica 0 needs this member's seeds from two others.
         let round = cluster.fetch_open_round(&node).await;
-        let repairable = prepare_faulty_phones(&cluster, &round).split_off(UploadFault::ALL.len() - 1);
+        let repairable =
+            prepare_faulty_phones(&cluster, &round).split_off(UploadFault::ALL.len() - 1);
         cluster.upload_all(&node, &repairable).await;
         members.extend(repairable);
         cluster.close_round().await;

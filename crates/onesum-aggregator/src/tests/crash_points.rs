@@ -95,8 +95,10 @@ async fn a_fault_at_any_step_of_finalization_gives_the_same_result() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fault_at_any_step_of_repairing_a_replica_keeps_every_receipt() {
     for step in REPAIR_STEPS {
-        join_all(SCENARIOS.map(|(fault, continuation)| run_repair_scenario(step, fault, continuation)))
-            .await;
+        join_all(
+            SCENARIOS.map(|(fault, continuation)| run_repair_scenario(step, fault, continuation)),
+        )
+        .await;
     }
 }
 
@@ -286,7 +288,9 @@ async fn run_repair_scenario((kind, fragment): Step, fault: Fault, continuation:
     let (faults, replicas) = (FaultInjector::new(), &cluster.enclave.replicas);
     let handle = faults.inject_always(fault, move |call| call.matches(kind, fragment));
     replicas[0].wipe();
-    let faulty_node = cluster.start_node_on(cluster.open_dependencies(&faults)).await;
+    let faulty_node = cluster
+        .start_node_on(cluster.open_dependencies(&faults))
+        .await;
     handle.wait_until_triggered().await;
     let node = match continuation {
         Continuation::Recover => faulty_node,
@@ -309,7 +313,12 @@ async fn run_repair_scenario((kind, fragment): Step, fault: Fault, continuation:
     replicas[1].wipe();
     let node = cluster.start_node().await;
     wait_until_async("replica 1 has joined", async || {
-        cluster.enclave.connect().fetch_replica_state(1).await.is_ok()
+        cluster
+            .enclave
+            .connect()
+            .fetch_replica_state(1)
+            .await
+            .is_ok()
     })
     .await;
     replicas[2].stop();

@@ -5,8 +5,8 @@ use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_state::ledger::{
-    Batch, BatchFile, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
-    NodeRecord, ProcessId, RoundLog, build_ledger_start, keys, load_epochs,
+    Batch, BatchFile, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord,
+    NewMembers, NodeRecord, ProcessId, RoundLog, build_ledger_start, keys, load_epochs,
 };
 use onesum_storage::testing::{MemoryLedger, build_map};
 use onesum_storage::{Ledger, Transaction};

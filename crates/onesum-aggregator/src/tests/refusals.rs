@@ -40,12 +40,21 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             ..phone.clone()
         })
     };
-    let Entry { header_digest, proof_digest, .. } = phone.entry;
+    let Entry {
+        header_digest,
+        proof_digest,
+        ..
+    } = phone.entry;
     let sign_again = |header_digest, proof_digest| {
-        with_entry(Entry::sign(&round, &phone.device, header_digest, proof_digest))
+        with_entry(Entry::sign(
+            &round,
+            &phone.device,
+            header_digest,
+            proof_digest,
+        ))
     };
-    // The magic and the version of release 0.4.0, and 241 bytes of fields.
-    let old_entry = format!("MVNFTgIA{}", "A".repeat(320));
+    // The magic and the version of release 0.4.0, and its 272 bytes of fields as zeros.
+    let old_entry = format!("MVNFTgE{}==", "A".repeat(363));
     let put = |path: &str| {
         node.http
             .put(format!("{}{path}", node.url))
@@ -82,14 +91,21 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             ErrorCode::InvalidSignature,
         ),
         (with_entry(other.entry), ErrorCode::BadRequest),
-        (sign_again(Digest::default(), proof_digest), ErrorCode::WrongDigest),
-        (sign_again(header_digest, Digest::default()), ErrorCode::WrongDigest),
+        (
+            sign_again(Digest::default(), proof_digest),
+            ErrorCode::WrongDigest,
+        ),
+        (
+            sign_again(header_digest, Digest::default()),
+            ErrorCode::WrongDigest,
+        ),
         (
             put(&phone.build_path()).header(api::ENTRY_HEADER, old_entry),
             ErrorCode::UpgradeRequired,
         ),
         (
-            node.build_upload(&phone).header(api::OFFSET_HEADER, phone.body.len()),
+            node.build_upload(&phone)
+                .header(api::OFFSET_HEADER, phone.body.len()),
             ErrorCode::BadRequest,
         ),
         (

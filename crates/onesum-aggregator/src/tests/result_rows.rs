@@ -13,8 +13,10 @@ use super::harness::{Cluster, TestNode, crash, get_code, send};
 /// Requires a cacheable reply with exactly `range` of `file`.
 async fn assert_range(node: &TestNode, file: &Bytes, range: Range<usize>) {
     let (first, last) = (range.start, range.end - 1);
-    let request = (node.http.get(node.url.clone() + &api::build_sum_path(RoundNumber::FIRST)))
-        .header(header::RANGE, format!("bytes={first}-{last}"));
+    let request = (node
+        .http
+        .get(node.url.clone() + &api::build_sum_path(RoundNumber::FIRST)))
+    .header(header::RANGE, format!("bytes={first}-{last}"));
     let response = request.send().await.unwrap();
     assert_eq!(response.status(), StatusCode::PARTIAL_CONTENT);
     let get_header = |name| response.headers()[name].to_str().unwrap();
@@ -34,7 +36,8 @@ async fn rows_of_an_old_sum_are_read_alone_and_a_corrupt_one_is_never_served() {
     let file = (node.get(&api::build_sum_path(RoundNumber::FIRST)).await).unwrap();
     let index_range = outcome.locate_index().unwrap();
     let index = outcome.verify_index(&file[index_range.clone()]).unwrap();
-    let [first_row, last_row] = [0, index.row_count() - 1].map(|row| index.locate_row(row).unwrap());
+    let [first_row, last_row] =
+        [0, index.row_count() - 1].map(|row| index.locate_row(row).unwrap());
     assert_range(&node, &file, last_row.clone()).await;
     for round in 2..=3 {
         cluster.close_round().await;
@@ -44,7 +47,13 @@ async fn rows_of_an_old_sum_are_read_alone_and_a_corrupt_one_is_never_served() {
 
     let node = cluster.start_node().await;
     let across_rows = first_row.end - 1..first_row.end + 1;
-    for range in [index_range.clone(), first_row.clone(), last_row.clone(), across_rows, 3..9] {
+    for range in [
+        index_range.clone(),
+        first_row.clone(),
+        last_row.clone(),
+        across_rows,
+        3..9,
+    ] {
         assert_range(&node, &file, range).await;
     }
     let digest = outcome.outcome().verdict.sum_digest().unwrap();

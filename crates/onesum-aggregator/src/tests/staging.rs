@@ -127,7 +127,11 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
 /// Asserts that the only checkpoint of the open round is the sum of the bodies of `phones`.
 async fn assert_checkpoint_has_bodies(cluster: &Cluster, node: &TestNode, phones: &[Phone]) {
     let round = cluster.fetch_open_round(node).await;
-    let bodies = Vec::from_iter(phones.iter().map(|phone| &phone.body[round.body_offset()..]));
+    let bodies = Vec::from_iter(
+        phones
+            .iter()
+            .map(|phone| &phone.body[round.body_offset()..]),
+    );
     let mut sum = MaskedSum::new(&round.to_parameters());
     sum.add_bodies(&bodies).unwrap();
     let mut expected = vec![0; MaskedSum::get_checkpoint_size(round.task().layout())];

@@ -67,7 +67,11 @@ async fn run_round_with_faulty_phones(replica_fault: Option<ReplicaFault>) {
     cluster.enclave.replicas[1].set_fault(replica_fault);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
-    let mut faulty = Vec::from_iter(UploadFault::ALL.into_iter().zip(prepare_faulty_phones(&cluster, &round)));
+    let mut faulty = Vec::from_iter(
+        UploadFault::ALL
+            .into_iter()
+            .zip(prepare_faulty_phones(&cluster, &round)),
+    );
     // An unusable envelope is repaired, so its device becomes a member.
     let repairable = faulty.extract_if(.., |(fault, _)| fault.failing_check() == Check::Envelope);
     let repairable = Vec::from_iter(repairable.map(|(_, phone)| phone));

@@ -23,8 +23,10 @@ async fn count_blob_zones(cluster: &Cluster, zones: &[&str]) -> usize {
         .await
         .unwrap();
     let mut counts = Vec::new();
-    let checkpoints = (log.list_checkpoints().into_iter()).map(|one| locate_checkpoint(log.round(), one));
-    let batch_files = (log.list_commits().into_iter()).map(|one| locate_batch_file(log.round(), &one));
+    let checkpoints =
+        (log.list_checkpoints().into_iter()).map(|one| locate_checkpoint(log.round(), one));
+    let batch_files =
+        (log.list_commits().into_iter()).map(|one| locate_batch_file(log.round(), &one));
     for location in checkpoints.chain(batch_files) {
         let (name, mut holders) = (location.name, BTreeSet::new());
         for (store, zone) in cluster.stores.iter().zip(zones) {

@@ -57,7 +57,10 @@ impl Accumulator {
     fn add_upload(&mut self, round: &Round, upload: Vec<u8>) -> anyhow::Result<()> {
         self.batch.push(upload);
         if self.batch.len() == BATCH_LENGTH {
-            let bodies = self.batch.iter().map(|upload| &upload[round.body_offset()..]);
+            let bodies = self
+                .batch
+                .iter()
+                .map(|upload| &upload[round.body_offset()..]);
             self.sum.add_bodies(&Vec::from_iter(bodies))?;
             self.idle_buffers.append(&mut self.batch);
         }
@@ -98,7 +101,11 @@ impl BareServer {
             vec![child.id()],
             move || Ok((UPLOAD_COMMAND.into(), body.clone())),
         )?;
-        Ok(Self { target, upload_size, child })
+        Ok(Self {
+            target,
+            upload_size,
+            child,
+        })
     }
 }
 

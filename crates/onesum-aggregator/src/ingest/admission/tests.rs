@@ -24,6 +24,10 @@ struct Node {
     offered_rate: f64,
     /// The uploads per second that the CPU or the replicas validate.
     validation_rate: f64,
+    /// If set, the replicas validate up to this many uploads at a time, and answer for all at once.
+    batch_size: Option<usize>,
+    /// The size of the batch that they are validating, and when they will answer.
+    batch: (usize, Instant),
     commit_seconds: f64,
     /// Every upload whose number is a multiple of this sends nothing.
     stall_period: usize,
@@ -52,6 +56,8 @@ impl Node {
             commit_interval: Duration::from_millis(50),
             offered_rate: 400.0 * load_factor,
             validation_rate: 400.0,
+            batch_size: None,
+            batch: (0, Instant::now()),
             commit_seconds: 0.1,
             stall_period: usize::MAX,
             offered_count: 0,
@@ -90,7 +96,7 @@ impl Node {
                 let guard = self.admission.track_verdict(self.commit_interval);
                 self.validating.push_back((now, guard));
             }
-            let valid_count = count_events(self.validation_rate, step_index);
+            let valid_count = self.count_validations(step_index);
             let valid = (self.validating).drain(..valid_count.min(self.validating.len()));
             let record_validation = |(_, guard): &(_, WindowGuard)| guard.record_validation(STEP);
             self.queued.extend(valid.inspect(record_validation));
@@ -105,6 +111,20 @@ impl Node {
         totals.p99_seconds =
             (latencies.get(latencies.len() * 99 / 100)).map_or(0.0, Duration::as_secs_f64);
         totals
+    }
+
+    fn count_validations(&mut self, step_index: u32) -> usize {
+        let Some(batch_size) = self.batch_size else {
+            return count_events(self.validation_rate, step_index);
+        };
+        let (finished_count, now) = (self.batch.0, Instant::now());
+        if now < self.batch.1 {
+            return 0;
+        }
+        let next_count = batch_size.min(self.validating.len() - finished_count);
+        let duration = Duration::from_secs_f64(next_count as f64 / self.validation_rate);
+        self.batch = (next_count, now + duration);
+        finished_count
     }
 
     fn offer_upload(&mut self) -> Result<(), Overload> {
@@ -434,6 +454,22 @@ async fn assert_short_waits_at_slow_replicas(validation_interval: Duration) {
         while verdict_index >= 32 && queue.len() < admission.compute_window_size() {
             queue.push_back(add_upload());
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_at_saturated_replicas_give_each_receipt_within_3_seconds() {
+    for validation_rate in [200.0, 50.0, 20.0, 10.0] {
+        let mut node = Node::new(1.0);
+        (node.commit_interval, node.commit_seconds) = (Duration::from_secs(1), 0.5);
+        (node.validation_rate, node.batch_size) = (validation_rate, Some(32));
+        // The first burst shows the node its capacity.
+        node.run(20 + (300.0 / validation_rate) as u32).await;
+        let totals = node.run(60).await;
+        assert!(
+            totals.verdict_rate > 0.9 * validation_rate && totals.p99_seconds <= 3.0,
+            "{validation_rate} uploads a second: {totals:?}"
+        );
     }
 }
 

@@ -48,7 +48,7 @@ pub(super) struct Window {
     verdict_count: usize,
     abandoned_count: usize,
     last_validation_at: Instant,
-    /// The sum of the gaps between two validations that were at most [`MAX_VALIDATION_GAP`].
+    /// The sum of the gaps between two validations that were no outage and no idle time.
     busy_time: Duration,
     validation_count: usize,
     outages: OutageTimer,
@@ -149,9 +149,10 @@ impl Window {
             return;
         };
         self.validation_count += 1;
+        let is_saturated = self.outages.follows_long_gap();
         self.outages.finish_validation(min_duration);
         let gap = std::mem::replace(&mut self.last_validation_at, Instant::now()).elapsed();
-        if gap <= MAX_VALIDATION_GAP {
+        if gap <= MAX_VALIDATION_GAP || is_saturated {
             self.busy_time += gap;
         }
         let wait = (self.busy_time - upload.earlier_busy_time).min(upload.completed_at.elapsed());

@@ -16,7 +16,9 @@ use onesum_protocol::{Round, RoundNumber, ValidEntry};
 use rand::prelude::*;
 use tokio::task::spawn_blocking;
 
-use super::{CHUNK_SIZE, StagedBody, Staging, StagingError, compute_max_upload_size, compute_slot_overhead};
+use super::{
+    CHUNK_SIZE, StagedBody, Staging, StagingError, compute_max_upload_size, compute_slot_overhead,
+};
 use crate::config::StagingConfig;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -100,7 +102,8 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
     let _context = runtime.enter();
     let directory = tempfile::tempdir().unwrap();
     let chunk_size = compute_max_upload_size(task).min(CHUNK_SIZE) as u64;
-    let further_chunk_count = SLOT_COUNT * (compute_max_upload_size(task).div_ceil(CHUNK_SIZE) as u64 - 1);
+    let further_chunk_count =
+        SLOT_COUNT * (compute_max_upload_size(task).div_ceil(CHUNK_SIZE) as u64 - 1);
     let mut events = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         let shared_chunk_count = seed % (further_chunk_count + 1);
