@@ -12,6 +12,10 @@ tests:
       - { series: 'onesum_replica_up{job="onesum", instance="a", replica="1"}', values: 1x10 }
       - { series: 'onesum_replica_up{job="onesum", instance="a", replica="2"}', values: 1x10 }
       - { series: 'onesum_replica_up{job="onesum", instance="a", replica="3"}', values: 0x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="0"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="1"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="2"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="3"}', values: 0x10 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -24,14 +28,35 @@ tests:
     input_series:
       - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x10 }
       - { series: 'onesum_unfinalized_rounds{job="onesum", instance="a"}', values: 1x10 }
-      - { series: 'onesum_replica_up{job="onesum", instance="a", replica="0"}', values: 1x10 }
-      - { series: 'onesum_replica_up{job="onesum", instance="a", replica="1"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="0"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="1"}', values: 1x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="2"}', values: 0x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="3"}', values: 0x10 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 3m
         exp_samples:
           - { labels: '{alertname="OnesumEnclaveQuorumLost"}', value: 1 }
           - { labels: '{alertname="OnesumResultsLate"}', value: 1 }
+
+  - name: six replicas lose their quorum only with the third
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x20 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="0"}', values: 1x20 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="1"}', values: 1x20 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="2"}', values: 1x20 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="3"}', values: 1x10 0x10 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="4"}', values: 0x20 }
+      - { series: 'onesum_replica_member{job="onesum", instance="a", replica="5"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - { labels: '{alertname="OnesumEnclaveQuorumLost"}', value: 1 }
 
   - name: the loss of every aggregator pages, although no metric is left
     interval: 1m
@@ -107,6 +132,8 @@ tests:
       - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="0"}', values: 0+100x20 }
       - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="1"}', values: 0+50x20 }
       - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="1"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="2"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="3"}', values: 0+100x20 }
       - { series: 'onesum_store_call_seconds_sum{job="onesum", instance="a", store="0"}', values: 0+1x20 }
       - { series: 'onesum_store_call_seconds_count{job="onesum", instance="a", store="0"}', values: 0+100x20 }
       - { series: 'onesum_store_call_seconds_sum{job="onesum", instance="a", store="2"}', values: 0+16x20 }
@@ -130,6 +157,8 @@ tests:
       - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="0"}', values: 0+100x20 }
       - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="1"}', values: 0+50x20 }
       - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="1"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="2"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="3"}', values: 0+100x20 }
       - { series: 'onesum_ledger_call_seconds_sum{job="onesum", instance="a"}', values: 0+50x20 }
       - { series: 'onesum_ledger_call_seconds_count{job="onesum", instance="a"}', values: 0+100x20 }
     promql_expr_test:
@@ -216,12 +245,12 @@ tests:
         eval_time: 80m
         exp_samples: []
 
-  - name: an export of the ratchet pages, but a count that falls does not
+  - name: a join pages, and a link that stays pending raises a ticket
     interval: 1m
     input_series:
       - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
-      - { series: 'onesum_replica_ratchet_exports{job="onesum", instance="a", replica="0"}', values: 2x10 3x10 }
-      - { series: 'onesum_replica_ratchet_exports{job="onesum", instance="a", replica="1"}', values: 2x10 0x10 }
+      - { series: 'onesum_log_epoch{job="onesum", instance="a"}', values: 2x10 3x100 }
+      - { series: 'onesum_pending_link{job="onesum", instance="a"}', values: 0x60 1x40 }
     promql_expr_test:
       - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -229,7 +258,11 @@ tests:
       - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples:
-          - { labels: '{alertname="OnesumRatchetExported", severity="page", replica="0"}', value: 1 }
+          - { labels: '{alertname="OnesumReplicaJoined", severity="page"}', value: 1 }
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples:
+          - { labels: '{alertname="OnesumLinkPending", severity="ticket"}', value: 1 }
 
   - name: a long wait after a reboot pages, unless the task is idle
     interval: 1m

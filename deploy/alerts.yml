@@ -26,11 +26,13 @@ groups:
           summary: Too few devices have confirmed the service since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`.
 
       - alert: OnesumEnclaveQuorumLost
-        expr: max(sum by (instance) (onesum_replica_up{job="onesum"})) < 3
+        expr: |
+          max(sum by (instance) (onesum_replica_member{job="onesum"}))
+            <= max(count by (instance) (onesum_replica_member{job="onesum"})) / 2
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: Fewer than three enclave replicas can vote.
+          summary: No quorum of enclave replicas can vote.
 
       # An idle task keeps its last outcome for as long as its open round awaits a model.
       - record: onesum:last_outcome_aborted:unless_idle
@@ -69,7 +71,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Enclave replica {{ $labels.replica }} cannot vote. A second failure stops intake and results."
+          summary: "Enclave replica {{ $labels.replica }} cannot vote, or lacks the seeds of unfinished rounds. A quorum can spare one of four replicas, or two of six."
 
       - alert: OnesumReplicaMemoryHigh
         expr: max by (replica) (onesum_replica_peak_memory_bytes{job="onesum"}) > 48e6
@@ -114,7 +116,9 @@ groups:
           summary: "Enclave replica {{ $labels.replica }} takes {{ $value | humanizeDuration }} a call. Check its host's CPU, disk and link."
 
       - alert: OnesumEnclaveQuorumSlow
-        expr: count(min by (replica) (onesum:replica_call_seconds:mean1m) > 0.15) > 1
+        expr: |
+          count(min by (replica) (onesum:replica_call_seconds:mean1m) > 0.15)
+            >= max(count by (instance) (onesum_replica_call_seconds_count{job="onesum"})) / 2
         for: 2m
         labels: { severity: page }
         annotations:
@@ -166,11 +170,18 @@ groups:
         annotations:
           summary: The latest rounds had under half of the members of the last hour's.
 
-      - alert: OnesumRatchetExported
-        expr: max by (replica) (onesum_replica_ratchet_exports{job="onesum"} - min_over_time(onesum_replica_ratchet_exports{job="onesum"}[1h])) > 0
+      - alert: OnesumReplicaJoined
+        expr: max(onesum_log_epoch{job="onesum"}) > min(min_over_time(onesum_log_epoch{job="onesum"}[1h]))
         labels: { severity: page }
         annotations:
-          summary: "Enclave replica {{ $labels.replica }} exported the ratchet. Unless another replica has just started empty, a platform secret was stolen."
+          summary: The members of the replicas' log have changed. Unless a replica has just started empty, or an operator has upgraded or recovered the replicas, a platform secret was stolen.
+
+      - alert: OnesumLinkPending
+        expr: min(onesum_pending_link{job="onesum"}) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The replicas have not signed a genesis, recovery or roster change. Start them, and run `onesum permit` on their hosts.
 
       - alert: OnesumUploadsRefused
         expr: sum(rate(onesum_error_replies_total{job="onesum", code="overloaded"}[5m])) > 1
@@ -192,7 +203,7 @@ groups:
         expr: sum by (replica) (increase(onesum_faulty_validation_replies_total{job="onesum"}[1h])) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "Enclave replica {{ $labels.replica }} gave a wrong validation reply. Check its host."
+          summary: "Enclave replica {{ $labels.replica }} contradicted the others about an upload. Check its host."
 
       - alert: OnesumReceiptsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(onesum_receipt_seconds_bucket{job="onesum"}[5m]))) > 5

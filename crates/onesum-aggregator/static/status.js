@@ -4,7 +4,6 @@
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MIN_MEMBER_COUNT = 1000;
-const QUORUM_SIZE = 3;
 const PLOT = { left: 50, top: 10, bottom: 195 };
 
 const getElement = (id) => document.getElementById(id);
@@ -60,10 +59,12 @@ function renderStatus(status) {
     renderOpenRound(status.open_round);
   }
 
-  const voterCount = status.replicas.filter((replica) => !replica.error).length;
+  const canVote = (replica) => ["member", "repairing"].includes(replica.membership);
+  const voterCount = status.replicas.filter(canVote).length;
+  const quorumSize = Math.floor(status.replicas.length / 2) + 1;
   setContent(getElement("quorum"), {
-    text: `${voterCount} of ${status.replicas.length} can vote; ${QUORUM_SIZE} are needed`,
-    isGood: voterCount >= QUORUM_SIZE,
+    text: `${voterCount} of ${status.replicas.length} can vote; ${quorumSize} are needed`,
+    isGood: voterCount >= quorumSize,
   });
   renderTable("replicas", status.replicas.map((replica, index) => [
     index,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use onesum_admin::{
     ActivationOptions, AdminError, ConfigurationChange, RestoreOptions, ResultRetention,
 };
-use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_protocol::DeviceId;
 use onesum_state::ledger::keys;
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
@@ -280,17 +280,9 @@ async fn a_lost_revocation_is_repeated_before_the_ledger_is_active() {
 
 #[tokio::test(start_paused = true)]
 async fn a_ledger_from_before_a_recovery_takes_the_recovered_map() {
-    let mut deployment = Deployment::start().await;
+    let deployment = Deployment::start().await;
     let snapshot = deployment.ledger.create_snapshot();
-    let enclave = &mut deployment.enclave;
-    enclave.fixture = enclave.fixture.recover(None, RoundNumber(1_000_001));
-    enclave.permit_epoch();
-    let (chain, admin) = (enclave.fixture.trust.task.to_chain(), deployment.connect());
-    let recovered = admin.begin_recovery(None, &chain).await.unwrap();
-    for index in 0..4 {
-        admin.adopt_store(StoreId(index), None).await.unwrap();
-    }
-    admin.generate_ratchet().await.unwrap();
+    let recovered = deployment.recover().await;
 
     deployment.ledger.restore_snapshot(&snapshot);
     assert_eq!(

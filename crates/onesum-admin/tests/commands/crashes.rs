@@ -239,18 +239,14 @@ async fn format_restore_and_activate_are_repeatable_after_the_loss_of_all_storag
 
 #[tokio::test(start_paused = true)]
 async fn the_steps_of_a_recovery_are_repeatable() {
-    let recovered = Deployment::new()
-        .enclave
-        .fixture
-        .recover(None, RoundNumber(1_000_001));
+    let request = std::sync::Mutex::new(None);
     let recover = async |admin: &Admin| {
-        admin
-            .begin_recovery(None, &recovered.trust.task.to_chain())
-            .await?;
+        let request = request.lock().unwrap().clone().unwrap();
+        admin.begin_recovery(&request, &[]).await?;
         for index in 0..4 {
             admin.adopt_store(StoreId(index), None).await?;
         }
-        admin.generate_ratchet().await?;
+        admin.complete_link().await?;
         admin
             .verify_ledger()
             .await?
@@ -258,10 +254,9 @@ async fn the_steps_of_a_recovery_are_repeatable() {
             .await
     };
     let prepare = async || {
-        let mut deployment = Deployment::start().await;
-        let enclave = &mut deployment.enclave;
-        enclave.fixture = recovered.clone();
-        enclave.permit_epoch();
+        let deployment = Deployment::start().await;
+        let signed = deployment.permit_recovery().await;
+        *request.lock().unwrap() = Some(signed);
         deployment
     };
     let check = async |_: &Deployment, map: ClusterMap| {

@@ -8,7 +8,7 @@ use onesum_admin::{
     StoragePlan, StoreChange,
 };
 use onesum_quorum::testing::TestReplicas;
-use onesum_quorum::{Quorum, ReplicaLink};
+use onesum_quorum::{LinkRequest, Quorum, ReplicaLink};
 use onesum_state::Dependencies;
 use onesum_state::recovery::{LedgerSummary, MarkedMap};
 use onesum_storage::testing::{FaultInjector, MemoryBackend, MemoryLedger, MemoryVolumes};
@@ -41,6 +41,7 @@ pub fn build_plan() -> StoragePlan {
     StoragePlan {
         round_seconds: 60,
         retained_rounds: 100,
+        genesis: TestReplicas::without_genesis(4, |parameters| parameters.dimension = 1).sign_genesis(),
         stores: (0..4).map(build_store).collect(),
     }
 }
@@ -106,24 +107,25 @@ impl Deployment {
     pub fn connect_through(
         &self,
         faults: &FaultInjector,
-        links: [Arc<dyn ReplicaLink>; 4],
+        links: Vec<Arc<dyn ReplicaLink>>,
     ) -> Admin {
         let (volumes, volume_faults) = (self.volumes.clone(), faults.clone());
         let opener = VolumeOpener::from_fn(move |address| {
             Ok(volume_faults.wrap_volume(Arc::new(volumes.get(address))))
         });
         let fixture = &self.enclave.fixture;
+        let trust = fixture.without_genesis().trust;
         let dependencies = Dependencies::new(
             faults.wrap_ledger(self.ledger.clone()),
             vec![self.endpoint.into()],
             StoreSet::new(opener, StoreOptions::default()),
-            Quorum::with_links(fixture.trust.clone(), links),
+            Quorum::with_links(trust.clone(), links),
             StdRng::seed_from_u64(0),
             Arc::new(Duration::default),
         );
         Admin::new(
             dependencies,
-            fixture.trust.clone(),
+            trust,
             fixture.receipt_key.clone(),
         )
     }
@@ -167,6 +169,27 @@ impl Deployment {
             .await
     }
 
+    /// Signs a recovery, and permits it at every replica.
+    pub async fn permit_recovery(&self) -> LinkRequest {
+        let (admin, owner_keys) = (self.connect(), &self.enclave.fixture.owner_keys);
+        let inspection = admin.inspect_replicas().await.unwrap();
+        let signing = admin.sign_recovery([&owner_keys[0], &owner_keys[1]], None, &inspection, &[]);
+        let request = signing.await.unwrap();
+        self.enclave.permit_link(&request);
+        request
+    }
+
+    /// Runs `onesum recover`, and returns the new map.
+    pub async fn recover(&self) -> ClusterMap {
+        let (admin, request) = (self.connect(), self.permit_recovery().await);
+        let map = admin.begin_recovery(&request, &[]).await.unwrap();
+        for &id in map.stores.keys() {
+            admin.adopt_store(id, None).await.unwrap();
+        }
+        admin.complete_link().await.unwrap();
+        map
+    }
+
     /// Restores without a backup.
     pub async fn restore(&self) -> Result<RestoreReport, AdminError> {
         self.connect().restore(build_restore_options()).await
@@ -185,7 +208,7 @@ impl Deployment {
     /// Returns the map, after checking that the ledger, three replicas and every store agree on it.
     pub async fn read_agreed_map(&self) -> ClusterMap {
         let map = self.connect().read_map().await.unwrap();
-        let states = self.enclave.connect().probe_replicas().await;
+        let states = Quorum::with_links(self.connect().read_trust().await.unwrap(), self.enclave.to_links()).probe_replicas().await;
         let marks = states
             .into_iter()
             .filter_map(|state| state.ok()?.ledger_mark);

@@ -4,4 +4,5 @@ mod activation;
 mod concurrency;
 mod crashes;
 mod harness;
+mod recovery;
 mod volumes;

@@ -157,14 +157,12 @@ pub(super) fn collect_gauges(
                 bytes as f64,
             );
         }
-        if let Some(membership) = replica.membership {
-            add_labelled(
-                "onesum_replica_member",
-                "Whether a replica that answers is a member of the log.",
-                &labels,
-                matches!(membership, Membership::Member | Membership::Repairing).into(),
-            );
-        }
+        add_labelled(
+            "onesum_replica_member",
+            "Whether an enclave replica answers as a member of the log, and so can vote.",
+            &labels,
+            matches!(replica.membership, Some(Membership::Member | Membership::Repairing)).into(),
+        );
     }
     for (index, member) in status.ledger_members.iter().enumerate() {
         add_labelled(

@@ -1,16 +1,11 @@
 //! Where a node finds a round's announcement: in the ledger, or else at the enclave.
 
-use std::sync::Arc;
-
-use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
-use onesum_quorum::testing::TestReplicas;
 use onesum_state::ledger::keys;
-use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, TestNode, crash};
-use crate::announcements::Announcements;
+use super::harness::{Cluster, crash};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_leader_reads_announcements_from_the_ledger() {
@@ -56,62 +51,4 @@ async fn the_leader_looks_for_a_new_announcement_in_the_ledger_once() {
         .iter()
         .filter(|call| call.matches(CallKind::Get, &key));
     assert_eq!(reads.count(), 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
-    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
-    let replicas = &cluster.enclave.replicas;
-    replicas[3].stop();
-    let node = cluster.spawn_node().await;
-    wait_for_unready_reason(&node, "have yet to generate their ratchet").await;
-    replicas[3].restart();
-    cluster.wait_for_announcement(RoundNumber::FIRST).await;
-    crash(node).await;
-
-    // Requests that the node has sent outlive it.
-    replicas.iter().for_each(|replica| replica.stop());
-    replicas.iter().for_each(|replica| replica.wipe());
-    let (ledger, quorum) = (Arc::new(cluster.ledger.clone()), cluster.enclave.connect());
-    let successor = Announcements::new(cluster.trust().clone(), ledger, quorum);
-    let head = cluster.read_head().await;
-    successor.generate_ratchet(&head).await.unwrap();
-    let node = cluster.spawn_node().await;
-    wait_for_unready_reason(&node, "the task is halted").await;
-    assert!(!(replicas.iter()).any(|replica| replica.has_ratchet_or_candidate()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn replicas_generate_a_ratchet_after_every_round_of_the_lookahead_has_closed() {
-    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
-    cluster.enclave.replicas[3].stop();
-    let node = cluster.spawn_node().await;
-    wait_for_unready_reason(&node, "have yet to generate their ratchet").await;
-    for _ in 0..=DESCRIPTOR_LOOKAHEAD {
-        cluster.close_round().await;
-    }
-    crash(node).await;
-    cluster.enclave.replicas[3].restart();
-    let node = cluster.start_node().await;
-    let round = cluster.fetch_open_round(&node).await;
-    assert_eq!(round.number(), RoundNumber(DESCRIPTOR_LOOKAHEAD + 2));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_first_start_without_the_ledger_names_the_ledger() {
-    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
-    let faults = FaultInjector::new();
-    let _outage = faults.inject_always(Fault::FailBefore, |_| true);
-    let node = cluster
-        .spawn_node_with(|parts| parts.ledger = faults.wrap_ledger(Arc::clone(&parts.ledger)))
-        .await;
-    wait_for_unready_reason(&node, "cannot read the ledger").await;
-}
-
-async fn wait_for_unready_reason(node: &TestNode, expected: &str) {
-    wait_for_value(async || {
-        let problem = node.get(CURRENT_ROUND_PATH).await.err()?;
-        problem.to_string().contains(expected).then_some(())
-    })
-    .await;
 }

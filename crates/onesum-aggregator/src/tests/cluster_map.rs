@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onesum_admin::ConfigurationChange;
-use onesum_protocol::{Document, ModelDigest, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed};
+use onesum_protocol::{Document, ModelDigest, RoundNumber, Signed};
 use onesum_quorum::LedgerMark;
 use onesum_state::ledger::{CommandHistory, Head, Lineage, keys};
 use onesum_state::recovery::LedgerSummary;
@@ -231,9 +231,9 @@ async fn store_earlier_mark(cluster: &Cluster, content: Vec<u8>) {
         Signed::sign(mark, &cluster.settings.receipt_key),
         cluster.enclave.connect(),
     );
-    for index in 0..REPLICA_COUNT as u8 {
+    for index in 0..4 {
         let held = quorum.swap_ledger_mark(index, None, signed.clone()).await;
-        assert_eq!(held.unwrap().as_ref(), Some(&signed));
+        assert_eq!(held.unwrap().held.as_ref(), Some(&signed));
     }
 }
 
@@ -282,7 +282,7 @@ async fn the_first_start_after_a_migration_compares_and_replaces_a_mark_of_relea
         let restored_model = cluster.read_head().await.find_model(RoundNumber::FIRST);
         match expected_reason {
             Some(_) => assert_eq!((current_count, restored_model), (0, None)),
-            None => assert!(current_count >= QUORUM_SIZE && restored_model == Some(model)),
+            None => assert!(current_count >= 3 && restored_model == Some(model)),
         }
     }
 }

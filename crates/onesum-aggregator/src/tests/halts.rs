@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
 use onesum_state::blobs::build_outcome_directory;
 use onesum_storage::testing::FaultInjector;
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash};
-use super::witnesses::{post_witness, witness_outcome};
+use super::witnesses::{post_witness, witness_other_descriptor, witness_outcome};
 
 /// Waits until `node` is unready for `expected_reason`, and fails if it becomes ready.
 pub async fn wait_for_reason(node: &TestNode, expected_reason: &str) {
@@ -26,8 +27,9 @@ async fn finish_round(cluster: &Cluster, node: &TestNode) -> Witness {
     cluster.close_round().await;
     let outcome = cluster.fetch_outcome(node, round).await;
     Witness {
+        epochs: cluster.trust().task.to_chain(),
         outcome: Some(outcome.certificate().clone()),
-        ..Witness::default()
+        descriptor: None,
     }
 }
 
@@ -42,18 +44,15 @@ async fn a_halt_survives_a_restore_of_the_ledger() {
 
     cluster.ledger.restore_snapshot(&snapshot);
     wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
-    assert_eq!(cluster.read_head().await.rollback.unwrap().value, witness);
+    let evidence = cluster.read_head().await.rollback.unwrap().value;
+    assert_eq!(evidence.outcome, witness.outcome);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_of_an_archived_round_halts_only_if_it_differs() {
-    let fixture = Cluster::new(1).enclave.fixture;
-    let other_descriptor = Witness {
-        descriptor: Some(fixture.certify(*fixture.derive_round(RoundNumber::FIRST).descriptor())),
-        ..Witness::default()
-    };
-    for witness in [witness_outcome(&fixture, 1), other_descriptor] {
+    for build_witness in [|fixture: &Fixture| witness_outcome(fixture, 1), witness_other_descriptor] {
         let cluster = Cluster::new(1);
+        let witness = build_witness(&cluster.enclave.fixture);
         let node = cluster.start_node().await;
         let own_witness = finish_round(&cluster, &node).await;
         for _ in 0..3 {
@@ -82,20 +81,16 @@ async fn a_witness_that_arrives_during_an_outage_of_the_replicas_halts_after_it(
 async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_outcome() {
     for is_ledger_reverted in [false, true] {
         let cluster = Cluster::new(1);
-        let count_links = || cluster.enclave.replicas.each_ref().map(Arc::strong_count);
-        let (idle_link_counts, node) = (count_links(), cluster.start_node().await);
-        let (snapshot, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
-        let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+        let (idle_link_count, node) = (cluster.count_replica_links(), cluster.start_node().await);
+        let (snapshot, disks) = (cluster.ledger.create_snapshot(), cluster.take_replica_snapshots());
         for _ in 0..2 {
             finish_round(&cluster, &node).await;
         }
         crash(node).await;
         // A relay of the last outcome outlives the node, and would undo the revert.
-        wait_for_value(async || (count_links() == idle_link_counts).then_some(())).await;
+        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(())).await;
 
-        for (replica, disk) in replicas.iter().zip(&disks) {
-            replica.roll_back(disk);
-        }
+        cluster.roll_back_replicas(&disks);
         match is_ledger_reverted {
             true => cluster.ledger.restore_snapshot(&snapshot),
             false => cluster.delete_round_blobs().await,
@@ -108,10 +103,9 @@ async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_o
 async fn a_stored_certificate_of_an_unknown_epoch_halts_only_if_the_replicas_signed_it() {
     for is_authentic in [false, true] {
         let cluster = Cluster::new(1);
-        let round = RoundNumber(1_000_001);
-        let recovered = cluster.enclave.fixture.recover(None, round);
+        let round = RoundNumber(1_000_000_001);
+        let recovered = cluster.enclave.fixture.recover(None, 1);
         let mut certificate = witness_outcome(&recovered, round.0).outcome.unwrap();
-        certificate = cluster.enclave.fixture.certify(certificate.statement);
         certificate.statement.members.count += u32::from(!is_authentic);
         let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
         let (directory, content) = (build_outcome_directory(round), certificate.to_bytes());

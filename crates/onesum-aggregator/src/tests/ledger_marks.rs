@@ -299,8 +299,8 @@ async fn the_stores_of_a_recovered_copy_do_not_halt_the_original() {
     copy.ledger.restore_snapshot(&cluster.ledger);
     (copy.stores.iter().zip(&cluster.stores))
         .for_each(|(copy, original)| copy.restore_snapshot(original));
-    copy.begin_epoch(None).await;
-    let round = RoundNumber(1_000_001);
+    copy.recover_task().await;
+    let round = RoundNumber(1_000_000_001);
     let content = witness_outcome(&copy.enclave.fixture, round.0)
         .outcome
         .unwrap()

@@ -1,7 +1,5 @@
 //! The receipts that devices present during the wait after a reboot.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode, Problem};
 use onesum_protocol::{Device, DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
@@ -57,12 +55,11 @@ async fn reboot_on_snapshot(
     reverts_replicas: bool,
 ) -> (TestNode, [Receipt; 3], Device) {
     let replicas = &cluster.enclave.replicas;
-    let count_links = || replicas.each_ref().map(Arc::strong_count);
-    let idle_link_counts = count_links();
+    let idle_link_count = cluster.count_replica_links();
     let stop_node = async |node| {
         crash(node).await;
         // A call that outlives the node would undo the revert.
-        wait_for_value(async || (count_links() == idle_link_counts).then_some(())).await;
+        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(())).await;
     };
     // This earlier wait keeps round 1 without an outcome.
     stop_node(cluster.start_node().await).await;
@@ -70,7 +67,7 @@ async fn reboot_on_snapshot(
     let node = cluster.start_node().await;
     let (kept, _) = obtain_receipt(cluster, &node).await;
     let snapshot = cluster.ledger.create_snapshot();
-    let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+    let disks = cluster.take_replica_snapshots();
     let (of_open_round, device) = obtain_receipt(cluster, &node).await;
     cluster.close_round().await;
     let (of_next_round, _) = obtain_receipt(cluster, &node).await;

@@ -19,6 +19,7 @@ mod imports;
 mod interference;
 mod ledger_marks;
 mod ledger_view;
+mod links;
 mod lost_receipts;
 mod model_files;
 mod models;

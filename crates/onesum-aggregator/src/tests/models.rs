@@ -205,20 +205,22 @@ async fn a_node_that_missed_an_outcome_and_its_rollback_accepts_no_model_for_tha
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_node_that_reads_its_ledger_refuses_an_assignment_of_another_epoch() {
-    let cluster = Cluster::with_models(2);
+async fn an_assignment_of_another_task_or_of_a_round_in_a_gap_is_refused() {
+    let mut cluster = Cluster::with_models(2);
+    cluster.recover_task().await;
     let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
-    let mut statement = fixture.assign_model(RoundNumber::FIRST, MODEL).statement;
+    let signed = fixture.assign_model(RoundNumber::FIRST, MODEL);
+    let mut statement = signed.statement;
     statement.task_digest.0[0] ^= 1;
-    let signed = Signed::sign(statement, &fixture.trainer_key);
+    assert_eq!(
+        put_assignment(&node, Signed::sign(statement, &fixture.trainer_key)).await,
+        Some(ErrorCode::InvalidSignature)
+    );
     let reads = (node.faults).inject_always(Fault::FailBefore, Call::is_scan_or_watch);
     assert_eq!(
         put_assignment(&node, signed.clone()).await,
         Some(ErrorCode::Unavailable)
     );
     reads.release().await;
-    assert_eq!(
-        put_assignment(&node, signed).await,
-        Some(ErrorCode::InvalidSignature)
-    );
+    assert_eq!(put_assignment(&node, signed).await, Some(ErrorCode::RoundInGap));
 }

@@ -5,11 +5,11 @@ use std::path::Path;
 use onesum_admin::{
     ActivationOptions, Admin, AdminError, NewStore, RestoreOptions, StoreChange, VerifiedLedger,
 };
-use onesum_protocol::{Outcome, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{OWNER_THRESHOLD, RoundNumber, Signed, SigningKey};
+use onesum_quorum::{LedgerMark, LinkRequest};
 use onesum_state::Dependencies;
 use onesum_storage::StoreId;
 use onesum_storage::testing::{FaultInjector, MemoryLedger};
-use onesum_testing::wait_for_value;
 
 use super::harness::Cluster;
 
@@ -98,28 +98,36 @@ impl Cluster {
             .unwrap()
     }
 
-    /// Begins the next epoch after the replicas' last outcome. They keep their marks.
-    pub async fn recover_task(&mut self) {
-        let last = self.enclave.connect().fetch_last_outcome().await.unwrap();
-        self.begin_epoch(last.as_ref().map(|last| &last.statement))
-            .await;
+    pub fn get_owner_keys(&self) -> [&SigningKey; OWNER_THRESHOLD] {
+        let owner_keys = &self.enclave.fixture.owner_keys;
+        [&owner_keys[2], &owner_keys[0]]
     }
 
-    pub async fn begin_epoch(&mut self, last_outcome: Option<&Outcome>) {
+    /// Runs `onesum recover` up to the permits, which it leaves to the caller.
+    pub async fn begin_recovery(&mut self, absent_indexes: &[u8]) -> LinkRequest {
         let admin = self.connect_admin();
-        let enclave = &mut self.enclave;
-        let epoch = enclave.fixture.trust.task.recovery_count() + 1;
-        enclave.fixture =
-            (enclave.fixture).recover(last_outcome, RoundNumber(epoch * 1_000_000 + 1));
-        enclave.permit_epoch();
-        let (task, quorum) = (&enclave.fixture.trust.task, enclave.connect());
-        quorum.generate_ratchet().await.unwrap();
-        wait_for_value(async || quorum.fetch_replica_states(REPLICA_COUNT).await.ok()).await;
-        let map = admin.begin_recovery(None, &task.to_chain()).await.unwrap();
-        self.settings.trust.task = task.clone();
-        for &id in map.stores.keys() {
-            self.connect_admin().adopt_store(id, None).await.unwrap();
+        let (inspection, known_request) = (admin.inspect_replicas().await.unwrap(), self.recovery_request.as_ref());
+        let signing = admin.sign_recovery(self.get_owner_keys(), known_request, &inspection, absent_indexes);
+        let request = signing.await.unwrap();
+        for &id in admin.begin_recovery(&request, &[]).await.unwrap().stores.keys() {
+            admin.adopt_store(id, None).await.unwrap();
         }
+        self.recovery_request.insert(request).clone()
+    }
+
+    /// Runs all of `onesum recover`. The replicas keep their marks.
+    pub async fn recover_task(&mut self) {
+        let request = self.begin_recovery(&[]).await;
+        self.enclave.permit_link(&request);
+        let task = self.connect_admin().complete_link().await.unwrap().task;
+        self.enclave.fixture.trust.task = task.clone();
+        self.settings.trust.task = task;
+    }
+
+    /// Lists the replicas' marks, whichever chain they hold.
+    pub async fn list_ledger_marks(&self) -> Vec<Option<Signed<LedgerMark>>> {
+        let inspection = self.connect_admin().inspect_replicas().await.unwrap();
+        Vec::from_iter(inspection.list_records().map(|(_, records)| records.ledger_mark.clone()))
     }
 
     pub async fn abort_round(&self, round: u64) -> Result<(), AdminError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{Document, MemberList, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{Document, MemberList, RoundNumber};
 use onesum_state::ledger::keys;
 use onesum_storage::testing::FaultInjector;
 use onesum_storage::{CommitStatus, Ledger};
@@ -52,5 +52,5 @@ async fn assert_next_round(node: &Parts, expected: RoundNumber) {
     tokio::time::sleep(Duration::from_millis(1)).await;
     let replicas = node.replica_probe.get_report().unwrap().list_statuses();
     let next_rounds: Vec<_> = replicas.iter().map(|replica| replica.next_round).collect();
-    assert_eq!(next_rounds, [Some(expected); REPLICA_COUNT]);
+    assert_eq!(next_rounds, [Some(expected); 4]);
 }

@@ -118,7 +118,7 @@ async fn an_old_ledger_takes_no_upload_while_the_enclave_hangs() {
     let node = cluster.spawn_node().await;
     wait_for_value(async || {
         let problem = node.get(api::CURRENT_ROUND_PATH).await.unwrap_err();
-        problem.detail.contains("fewer than three").then_some(())
+        problem.detail.contains("no quorum").then_some(())
     })
     .await;
     set_paused(false);
@@ -345,7 +345,7 @@ async fn a_batch_without_a_watermark_has_no_receipt_and_spares_the_previous_chec
 async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
     let cluster = Cluster::new(2);
     let forged = Watermark {
-        task_digest: cluster.trust().task.digest(),
+        task_id: cluster.trust().task.id(),
         round: RoundNumber::FIRST,
         members: MemberSet {
             count: 5_000,
@@ -425,8 +425,7 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_waits_for_the_operator
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.fill_round(&node, 1_000).await;
-    let (backup, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
-    let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+    let (backup, disks) = (cluster.ledger.create_snapshot(), cluster.take_replica_snapshots());
     cluster.fill_round(&node, 1).await;
     let checkpoints = node.state.upgrade().unwrap().checkpoints.clone();
     wait_until_async("the stores hold only the last checkpoint", async || {
@@ -436,9 +435,7 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_waits_for_the_operator
     crash(node).await;
 
     cluster.ledger.restore_snapshot(&backup);
-    for (replica, disk) in replicas.iter().zip(&disks) {
-        replica.roll_back(disk);
-    }
+    cluster.roll_back_replicas(&disks);
     let node = cluster.start_node().await;
     cluster.close_round().await;
     assert_round_stays_pending(&cluster, &node, RoundNumber(1)).await;

@@ -264,7 +264,7 @@ impl Model {
             enclave.replicas.iter().for_each(|replica| replica.wipe());
             self.required.clear();
         }
-        self.cluster.begin_epoch(None).await;
+        self.cluster.recover_task().await;
     }
 
     async fn assert_devices(&self) {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use onesum_protocol::api::{self, ErrorCode};
-use onesum_protocol::{QUORUM_SIZE, RoundNumber};
+use onesum_protocol::RoundNumber;
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::wait_for_value;
 
@@ -76,7 +76,7 @@ async fn the_replicas_hold_an_outcome_before_the_ledger_does() {
         .iter()
         .flatten()
         .filter(|state| state.next_round == RoundNumber(2));
-    assert!(holders.count() >= QUORUM_SIZE);
+    assert!(holders.count() >= 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,9 +13,8 @@ use super::harness::{Cluster, crash};
 #[tokio::test(start_paused = true)]
 async fn a_repair_does_not_wait_for_a_silent_store_in_each_directory() {
     let (cluster, faults) = (Cluster::new(1), FaultInjector::new());
-    cluster.enclave.connect().generate_ratchet().await.unwrap();
     let dependencies = cluster.open_with_faulty_store(0, &faults, &FaultInjector::new());
-    // A round after a recovery follows a thousand directories of certificates.
+    // This round follows a thousand directories of certificates.
     (dependencies
         .blobs
         .put("results/1000001", "sum".into())

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber, SigningKey};
-use onesum_quorum::testing::TestReplica;
+use onesum_quorum::testing::{TestReplica, TestReplicas};
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -77,30 +77,35 @@ async fn a_release_waits_for_three_final_watermarks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_receipt_is_detected_after_two_of_its_three_replicas_lose_their_state() {
-    let cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    cluster.fill_round(&node, 1_000).await;
-    let backup = cluster.ledger.create_snapshot();
-    let replicas = &cluster.enclave.replicas;
-    replicas[3].stop();
-    let second = cluster.start_node().await;
-    cluster.fill_round(&second, 5).await;
-    tokio::join!(crash(node), crash(second));
+async fn a_receipt_is_detected_after_replicas_that_acknowledged_it_lose_their_state() {
+    for (replica_count, spare_count) in [(4, 1), (6, 2)] {
+        let cluster = Cluster::with_enclave(TestReplicas::with_replica_count(replica_count, |_| {}));
+        let node = cluster.start_node().await;
+        cluster.fill_round(&node, 5).await;
+        let backup = cluster.ledger.create_snapshot();
+        let replicas = &cluster.enclave.replicas;
+        let (holders, others) = replicas.split_at(replica_count - spare_count);
+        others.iter().for_each(|replica| replica.stop());
+        let second = cluster.start_node().await;
+        cluster.fill_round(&second, 5).await;
+        tokio::join!(crash(node), crash(second));
 
-    cluster.ledger.restore_snapshot(&backup);
-    replicas[..2].iter().for_each(|replica| replica.wipe());
-    replicas[3].restart();
-    let quorum = cluster.enclave.connect();
-    wait_until_async("every replica votes", async || {
-        quorum.probe_replicas().await.iter().all(Result::is_ok)
-    })
-    .await;
-    replicas[2].stop();
-    let node = cluster.start_node().await;
-    cluster
-        .assert_aborted(&node, 1, AbortReason::StorageLost)
-        .await;
+        cluster.ledger.restore_snapshot(&backup);
+        others.iter().for_each(|replica| replica.restart());
+        let quorum = cluster.enclave.connect();
+        // Each group is as large as the log survives. The last one keeps its state, and then stops.
+        let (lost, kept) = holders.split_at(holders.len() - spare_count);
+        for group in lost.chunks(spare_count) {
+            group.iter().for_each(|replica| replica.wipe());
+            wait_until_async("every replica votes", async || {
+                quorum.probe_replicas().await.iter().all(Result::is_ok)
+            })
+            .await;
+        }
+        kept.iter().for_each(|replica| replica.stop());
+        let node = cluster.start_node().await;
+        (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
+    }
 }
 
 /// Reaches a replica also while its ordinary link is paused.
@@ -122,7 +127,7 @@ async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before
     let node = cluster.start_node().await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let replicas = &cluster.enclave.replicas;
-    let links = (replicas.clone()).map(|replica| Arc::new(DirectLink(replica)) as _);
+    let links = (replicas.iter()).map(|replica| Arc::new(DirectLink(replica.clone())) as _);
     let quorum = Quorum::with_links(cluster.trust().clone(), links);
     let count_holders = async || {
         let states = wait_for_value(async || {
@@ -134,17 +139,13 @@ async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before
     let append = (node.faults).inject_once(Fault::BlockBefore, is_append);
     let _upload = node.spawn_upload(&phones[0]);
     append.wait_until_triggered().await;
-    (replicas[2..].iter()).for_each(|replica| replica.set_paused(true));
+    (replicas[1..].iter()).for_each(|replica| replica.set_paused(true));
     append.release().await;
-    wait_until_async("two replicas hold the watermark", async || {
-        count_holders().await == 2
-    })
-    .await;
-    replicas[..2].iter().for_each(|replica| replica.stop());
-    replicas[..2].iter().for_each(|replica| replica.wipe());
+    wait_until_async("one replica holds the watermark", async || count_holders().await == 1).await;
+    replicas[0].wipe();
     assert_eq!(count_holders().await, 0);
 
-    replicas[2].set_paused(false);
+    (replicas[1..3].iter()).for_each(|replica| replica.set_paused(false));
     cluster.upload_all(&node, &phones).await;
     assert_eq!(count_holders().await, 3);
 }

@@ -22,6 +22,24 @@ pub fn witness_outcome(fixture: &Fixture, round: u64) -> Witness {
     }
 }
 
+/// Returns a descriptor of round 1 that the replicas do not hold.
+pub fn witness_other_descriptor(fixture: &Fixture) -> Witness {
+    let mut descriptor = *fixture.derive_round(RoundNumber::FIRST).descriptor();
+    descriptor.selection_seed = [7; 32];
+    Witness {
+        epochs: fixture.trust.task.to_chain(),
+        outcome: None,
+        descriptor: Some(fixture.certify(descriptor)),
+    }
+}
+
+fn witness_chain(fixture: Fixture) -> Witness {
+    Witness {
+        epochs: fixture.trust.task.to_chain(),
+        ..Witness::default()
+    }
+}
+
 async fn read_witnessed_round(cluster: &Cluster) -> Option<u64> {
     Some(
         cluster
@@ -51,7 +69,7 @@ async fn what_the_service_itself_served_halts_nothing() {
                     .clone(),
             ),
             descriptor: Some(cluster.enclave.fixture.certify(descriptor)),
-            ..Witness::default()
+            epochs: cluster.trust().task.to_chain(),
         });
     }
     for witness in &witnesses {
@@ -73,17 +91,15 @@ async fn a_forged_witness_is_refused_and_halts_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_evidence_halts_every_node() {
-    let fixture = Cluster::new(1).enclave.fixture;
-    let other_ratchet = Witness {
-        descriptor: Some(fixture.certify(*fixture.derive_round(RoundNumber::FIRST).descriptor())),
-        ..Witness::default()
-    };
-    let later_epoch = Witness {
-        epochs: fixture.recover(None, RoundNumber(10)).trust.task.to_chain(),
-        ..Witness::default()
-    };
-    for witness in [witness_outcome(&fixture, 1), other_ratchet, later_epoch] {
+    let builders: [fn(&Fixture) -> Witness; 4] = [
+        |fixture| witness_outcome(fixture, 1),
+        witness_other_descriptor,
+        |fixture| witness_chain(fixture.recover(None, 1)),
+        |fixture| witness_chain(fixture.change_roster(None, |next| next.trust.measurements.push(Digest([7; 32])))),
+    ];
+    for build_witness in builders {
         let cluster = Cluster::new(1);
+        let witness = build_witness(&cluster.enclave.fixture);
         let nodes = [cluster.start_node().await, cluster.start_node().await];
         post_witness(&nodes[0], &witness).await.unwrap();
         for node in &nodes {
