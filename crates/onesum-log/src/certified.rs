@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, Hashable};
-
-use crate::vote::verify_votes;
-use crate::{
-    ChainError, LinkChain, LogState, OutcomeCertificate, OutcomeError, ReplicaSet, RosterError,
-    SignedLink, TaskId, TrustAnchor, Vote, VoteError,
+use onesum_protocol::{
+    AnnouncementError, Certificate, ChainError, Descriptor, Digest, Document, EpochError, Hashable,
+    LinkChain, Outcome, ReplicaSet, RosterError, RoundKey, RoundPublicKey, SignedLink, TaskId,
+    Trust, TrustAnchor, Vote, VoteError, verify_votes,
 };
+
+use crate::LogState;
 
 /// A state with everything that is needed to verify it and to serve its latest outcomes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,7 +20,7 @@ pub struct CertifiedState {
     /// Signatures on `state` by voting keys. The first state under a link has that link's signers.
     pub votes: Vec<Vote>,
     /// The certificate of each task's last outcome.
-    pub outcomes: BTreeMap<TaskId, OutcomeCertificate>,
+    pub outcomes: BTreeMap<TaskId, Certificate<Outcome>>,
     /// The links, from the genesis.
     pub links: Vec<SignedLink>,
 }
@@ -55,16 +55,16 @@ impl VerifiedState {
 
     fn verify_under(
         held_chain: &LinkChain,
-        held_outcomes: &BTreeMap<TaskId, OutcomeCertificate>,
+        held_outcomes: &BTreeMap<TaskId, Certificate<Outcome>>,
         certified: &CertifiedState,
     ) -> Result<Self, StateError> {
         let chain = held_chain.verify_replacement(&certified.links)?;
         let CertifiedState { state, votes, .. } = certified;
         let link = &chain.links().last().ok_or(StateError::OtherLink)?.link;
-        let voting_keys = &link.proposal.authorities.voting_keys;
+        let voting_keys = &link.proposal.roster.authorities.voting_keys;
         if state.link_digest != link.digest()
             || state.recovery_count != link.proposal.recovery_count
-            || state.roster.digest() != link.proposal.roster_digest
+            || state.roster != link.proposal.roster
             || state.log_index < link.log_index
             || state.ballot_keys.len() != voting_keys.len()
         {
@@ -79,17 +79,22 @@ impl VerifiedState {
         }
 
         // An aggregator that could withhold these would leave a decided round without a certificate.
-        let expected_digests = (state.tasks.iter())
-            .filter_map(|(task_id, task)| Some((task_id, task.last_outcome_digest?)));
+        let expected_digests = (state.tasks.iter()).filter_map(|(task_id, task)| {
+            task.has_outcome
+                .then_some((task_id, task.last_outcome_digest))
+        });
         let digests = (certified.outcomes.iter())
-            .map(|(task_id, certificate)| (task_id, certificate.statement.outcome.digest()));
+            .map(|(task_id, certificate)| (task_id, certificate.statement.digest()));
         if !digests.eq(expected_digests) {
             return Err(StateError::OtherOutcomes);
         }
         for (task_id, certificate) in &certified.outcomes {
-            chain.find_link(certificate)?;
+            let mut links = chain.links().iter().map(|signed| &signed.link);
+            let link = (links.rfind(|link| link.digest() == certificate.link_digest))
+                .ok_or(StateError::OtherOutcomes)?;
             if held_outcomes.get(task_id) != Some(certificate) {
-                chain.verify_outcome_votes(certificate)?;
+                (certificate.verify_votes(&link.proposal.roster.authorities.voting_keys))
+                    .map_err(StateError::InvalidOutcome)?;
             }
         }
         Ok(Self {
@@ -128,6 +133,25 @@ impl VerifiedState {
         self.replica_set
     }
 
+    /// Returns `trust` at the end of this state's chain. The result may be older than `trust`.
+    pub fn to_trust(&self, trust: &Trust) -> Result<Trust, EpochError> {
+        trust.with_chain(self.chain())
+    }
+
+    /// Returns the key of `round_key`, if the current member of its index signed it for `descriptor`
+    /// under this state's link. Seeds may be forwarded to no other key.
+    pub fn verify_round_key(
+        &self,
+        round_key: &RoundKey,
+        descriptor: &Descriptor,
+    ) -> Result<RoundPublicKey, AnnouncementError> {
+        let (state, replica_index) = (self.state(), round_key.replica_index());
+        if !state.has_member(replica_index, round_key.ballot_key()) {
+            return Err(AnnouncementError::ForeignKey { replica_index });
+        }
+        round_key.verify_under(state.link_digest, &state.roster, descriptor)
+    }
+
     /// Checks that `votes` are those of a quorum of this state's members on `statement`.
     pub(crate) fn verify_member_votes(
         &self,
@@ -156,5 +180,5 @@ pub enum StateError {
     #[error("its outcome certificates are not those of the tasks' last outcomes")]
     OtherOutcomes,
     #[error("one of its outcome certificates is invalid: {0}")]
-    InvalidOutcome(#[from] OutcomeError),
+    InvalidOutcome(VoteError),
 }

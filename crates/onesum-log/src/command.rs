@@ -3,20 +3,21 @@
 use std::slice;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable, RoundNumber};
+use onesum_protocol::{
+    ChainError, Descriptor, Digest, Hashable, Link, LinkKind, LinkProposal, Outcome, Release,
+    RequiredSigners, Roster, RosterError, RoundNumber, TaskId, Version, Vote, VoteError,
+};
 
-use crate::boundary::list_boundaries;
-use crate::chain::RequiredSigners;
 use crate::offer::apply_offers;
 use crate::successor::NewStatement;
-use crate::{
-    ChainError, Descriptor, Link, LinkKind, LinkProposal, LinkedOutcome, LogState, Offer,
-    OfferError, Outcome, Payload, Roster, RosterError, Successor, TaskId, TaskState, VerifiedState,
-    Vote, VoteError,
-};
+use crate::{LogState, Offer, OfferError, Successor, TaskState, VerifiedState};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "releases and outcomes are almost all commands"
+)]
 pub enum Command {
     /// Decides which set's key a round releases, or that it releases none.
     Release {
@@ -24,17 +25,13 @@ pub enum Command {
         task_id: TaskId,
         /// The task's `next_round`.
         round: RoundNumber,
-        /// The decision.
-        release: Payload,
+        /// The release, or `None` if the round releases nothing.
+        release: Option<Release>,
     },
     /// Ends a round that has a release decision, and describes the eighth round after it.
     Outcome {
-        /// The task.
-        task_id: TaskId,
-        /// The task's `next_round`.
-        round: RoundNumber,
-        /// How the round ends.
-        verdict: Payload,
+        /// How the task's `next_round` ends.
+        outcome: Box<Outcome>,
         /// The signatures of a quorum of members on the round's [`SeedShare`].
         seed_shares: Vec<Vote>,
     },
@@ -77,12 +74,12 @@ impl Hashable for SeedShare {
 impl LogState {
     /// Returns what the owners sign, and the hosts permit, to change to `roster`.
     pub fn propose_roster(&self, roster: &Roster) -> LinkProposal {
-        LinkProposal::new(
-            self.link_digest,
-            self.recovery_count,
-            roster,
-            LinkKind::RosterChange,
-        )
+        LinkProposal {
+            previous_digest: self.link_digest,
+            recovery_count: self.recovery_count,
+            roster: roster.clone(),
+            kind: LinkKind::RosterChange,
+        }
     }
 
     /// Returns the descriptor and the release decision of `round`, which must be the task's next.
@@ -90,14 +87,14 @@ impl LogState {
         &self,
         task_id: TaskId,
         round: RoundNumber,
-    ) -> Result<(&Descriptor, Option<&Payload>), CommandError> {
+    ) -> Result<(&Descriptor, Option<Option<&Release>>), CommandError> {
         let task = self.tasks.get(&task_id).ok_or(CommandError::UnknownTask)?;
         if round != task.next_round {
             let next_round = task.next_round;
             return Err(CommandError::OtherRound { next_round });
         }
         let descriptor = (task.descriptors.first()).ok_or(CommandError::RoundsExhausted)?;
-        Ok((descriptor, task.release.as_ref()))
+        Ok((descriptor, task.release.as_ref().map(Option::as_ref)))
     }
 
     fn get_task_mut(&mut self, task_id: TaskId) -> Result<&mut TaskState, CommandError> {
@@ -114,23 +111,21 @@ impl VerifiedState {
             Command::Release {
                 task_id,
                 round,
-                ref release,
+                release,
             } => {
-                if next.get_next_round(task_id, round)?.1.is_some() {
+                let (descriptor, None) = next.get_next_round(task_id, round)? else {
                     return Err(CommandError::ReleaseDecided);
+                };
+                if release.is_some_and(|release| release.descriptor != *descriptor) {
+                    return Err(CommandError::OtherDescriptor);
                 }
-                next.get_task_mut(task_id)?.release = Some(release.clone());
+                next.get_task_mut(task_id)?.release = Some(release);
                 None
             }
             Command::Outcome {
-                task_id,
-                round,
-                ref verdict,
+                ref outcome,
                 ref seed_shares,
-            } => {
-                let share = SeedShare { task_id, round };
-                Some(self.apply_outcome(&mut next, share, verdict, seed_shares)?)
-            }
+            } => Some(self.apply_outcome(&mut next, outcome, seed_shares)?),
             Command::Join(ref offer) => {
                 let (offers, indexes) = (slice::from_ref(&**offer), [offer.replica_index()]);
                 next.ballot_keys = apply_offers(
@@ -161,31 +156,32 @@ impl VerifiedState {
     fn apply_outcome(
         &self,
         next: &mut LogState,
-        share: SeedShare,
-        verdict: &Payload,
+        outcome: &Outcome,
         seed_shares: &[Vote],
     ) -> Result<NewStatement, CommandError> {
-        let (&descriptor, Some(_)) = next.get_next_round(share.task_id, share.round)? else {
+        let (task_id, round) = (outcome.descriptor.task_id(), outcome.round());
+        let (descriptor, Some(release)) = next.get_next_round(task_id, round)? else {
             return Err(CommandError::ReleaseUndecided);
         };
-        self.verify_member_votes(seed_shares, &share)?;
-        let task = next.get_task_mut(share.task_id)?;
-        let outcome = Outcome {
-            descriptor,
-            previous_digest: task.last_outcome_digest,
-            verdict: verdict.clone(),
-        };
+        if outcome.descriptor != *descriptor || outcome.version != Version::V3 {
+            return Err(CommandError::OtherDescriptor);
+        }
+        if !outcome.is_consistent_with(release) {
+            return Err(CommandError::ContradictsRelease);
+        }
+        self.verify_member_votes(seed_shares, &SeedShare { task_id, round })?;
+        let task = next.get_task_mut(task_id)?;
+        if outcome.previous_digest != task.last_outcome_digest {
+            return Err(CommandError::OtherPreviousDigest);
+        }
         task.next_round = task.next_round.next();
         task.descriptors.remove(0);
-        (task.release, task.last_outcome_digest) = (None, Some(outcome.digest()));
+        (task.release, task.last_outcome_digest, task.has_outcome) = (None, outcome.digest(), true);
         next.describe_rounds(Digest::hash_in_context(
             "onesum v1 log seed shares",
             &seed_shares,
         ));
-        Ok(NewStatement::Outcome(LinkedOutcome {
-            link_digest: next.link_digest,
-            outcome,
-        }))
+        Ok(NewStatement::Outcome(*outcome))
     }
 
     fn apply_roster(
@@ -212,14 +208,13 @@ impl VerifiedState {
             roster,
             ballot_keys,
         )?;
-        let boundaries = list_boundaries(state, state.recovery_count);
-        let link = Link::new(proposal, next.log_index, &next.ballot_keys, &boundaries);
+        let boundaries = state.list_boundaries(state.recovery_count);
+        let link = Link::new(proposal, next.log_index, &next.ballot_keys, boundaries);
         (next.link_digest, next.roster) = (link.digest(), roster.clone());
         next.epoch = next.epoch.saturating_add(1);
         Ok(NewStatement::Link {
             link,
             owner_votes: change.owner_votes.clone(),
-            boundaries,
         })
     }
 }
@@ -238,6 +233,14 @@ pub enum CommandError {
     ReleaseDecided,
     #[error("the round has no release decision")]
     ReleaseUndecided,
+    #[error("the round's decision is to release nothing")]
+    NoRelease,
+    #[error("the release or outcome does not have the round's descriptor")]
+    OtherDescriptor,
+    #[error("the outcome contradicts the round's release decision")]
+    ContradictsRelease,
+    #[error("previous_digest is not the task's last_outcome_digest")]
+    OtherPreviousDigest,
     #[error("seed_shares is invalid: {0}")]
     InvalidSeedShares(#[from] VoteError),
     #[error(transparent)]

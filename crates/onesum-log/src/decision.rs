@@ -3,9 +3,9 @@
 //! All are signed by the ballot keys of one state, and name that state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable};
+use onesum_protocol::{Digest, Hashable, Vote, VoteError};
 
-use crate::{Command, VerifiedState, Vote, VoteError};
+use crate::{Command, VerifiedState};
 
 /// One attempt at a decision: ballot 0, or a later one with a quorum's endorsements.
 ///

@@ -1,15 +1,19 @@
 //! What a proposer sends to a replica, and what it gets back. Each request can be repeated.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, PublicKey, RoundNumber};
+use onesum_protocol::{Digest, Document, PublicKey, RoundNumber, TaskId, Vote, VoteError};
 
 use crate::{
     Acceptor, Ballot, CertifiedState, Command, CommandError, Confirmation, Lock, Offer,
-    RecoveryError, RecoveryRequest, StateError, StateVote, TaskId, Vote, VoteError,
+    RecoveryError, RecoveryRequest, StateError, StateVote,
 };
 
 /// A request to one replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a replica holds one request at a time"
+)]
 pub enum Request {
     /// Returns [`Reply::State`].
     GetState,
@@ -107,7 +111,7 @@ pub enum Refusal {
     Conflict(Box<Acceptor>),
     #[error("the command is invalid: {0}")]
     InvalidCommand(#[from] CommandError),
-    #[error("the release or verdict is invalid: {0}")]
+    #[error("the release or outcome is invalid: {0}")]
     InvalidPayload(String),
     #[error("the replica's index is not below the round's seed_count of {seed_count}")]
     IndexWithoutSeeds { seed_count: u8 },
@@ -115,6 +119,8 @@ pub enum Refusal {
     NotPermitted { proposal_digest: Digest },
     #[error("the genesis or recovery is invalid: {0}")]
     InvalidRecovery(#[from] RecoveryError),
+    #[error("the genesis does not continue the replica's state of an earlier release: {0}")]
+    EarlierState(String),
     #[error("the replica has signed another link with recovery_count {recovery_count}")]
     RecoveryCountUsed { recovery_count: u32 },
 }

@@ -2,32 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Digest, ENCLAVE_MEMORY_CAP_BYTES, Hashable, PublicKey, Signature, Signed, SigningKey,
+    Attestation, AttestationError, Digest, Hashable, ProcessSignatures, PublicKey, Roster, Signed,
+    SigningKey,
 };
-
-use crate::Roster;
-
-/// What a platform states about the process that holds a ballot key.
-///
-/// A voting key is the same in every binary, so only an attestation of the ballot key shows which
-/// binary joins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attestation {
-    /// The task digest of the first trust file.
-    pub deployment_id: Digest,
-    /// The process's replica index.
-    pub replica_index: u8,
-    /// The digest of its binary.
-    pub measurement: Digest,
-    /// The memory limit that the kernel enforces.
-    pub memory_cap_bytes: u64,
-    /// Its ballot key.
-    pub ballot_key: PublicKey,
-}
-
-impl Hashable for Attestation {
-    const CONTEXT: &'static str = "onesum v1 log attestation";
-}
 
 /// What an offer's two keys sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,12 +24,8 @@ impl Hashable for OfferStatement {
 pub struct Offer {
     /// What is offered.
     pub statement: OfferStatement,
-    /// The platform key's signature on the attestation.
-    pub platform_signature: Signature,
-    /// The voting key's signature on `statement`.
-    pub voting_signature: Signature,
-    /// The ballot key's signature on `statement`.
-    pub ballot_signature: Signature,
+    /// The signatures on `statement`.
+    pub signatures: ProcessSignatures,
 }
 
 impl Offer {
@@ -69,9 +42,7 @@ impl Offer {
         };
         Self {
             statement,
-            platform_signature: attestation.signature,
-            voting_signature: voting_key.sign(&statement),
-            ballot_signature: ballot_key.sign(&statement),
+            signatures: ProcessSignatures::sign(&statement, attestation, voting_key, ballot_key),
         }
     }
 
@@ -92,27 +63,9 @@ impl Offer {
         if statement.target_digest != target_digest {
             return Err(OfferError::OtherTarget { replica_index });
         }
-        let is_signed =
-            roster
-                .get_replica_keys(replica_index)
-                .is_some_and(|[platform_key, voting_key]| {
-                    platform_key
-                        .verify(attestation, &self.platform_signature)
-                        .is_ok()
-                        && voting_key.verify(statement, &self.voting_signature).is_ok()
-                        && ballot_key.verify(statement, &self.ballot_signature).is_ok()
-                });
-        if !is_signed {
-            return Err(OfferError::InvalidSignature { replica_index });
-        }
-        if attestation.deployment_id != roster.deployment_id
-            || !roster.measurements.contains(&attestation.measurement)
-            || attestation.memory_cap_bytes > ENCLAVE_MEMORY_CAP_BYTES
-        {
-            return Err(OfferError::UntrustedEnclave { replica_index });
-        }
-        if !ballot_key.is_strong() || ballot_keys.contains(&Some(ballot_key)) {
-            return Err(OfferError::WeakOrRepeatedKey { replica_index });
+        self.signatures.verify(statement, attestation, roster)?;
+        if ballot_keys.contains(&Some(ballot_key)) {
+            return Err(OfferError::RepeatedKey { replica_index });
         }
         ballot_keys[usize::from(replica_index)] = Some(ballot_key);
         Ok(())
@@ -146,12 +99,8 @@ pub enum OfferError {
     OtherIndexes { expected_indexes: Vec<u8> },
     #[error("the offer of index {replica_index} is for another state or proposal")]
     OtherTarget { replica_index: u8 },
-    #[error("the offer of index {replica_index} is not signed by the roster's keys and its own")]
-    InvalidSignature { replica_index: u8 },
-    #[error(
-        "the offer of index {replica_index} has an untrusted deployment_id, measurement or memory_cap_bytes"
-    )]
-    UntrustedEnclave { replica_index: u8 },
-    #[error("the ballot key of index {replica_index} is weak, or is already a member's")]
-    WeakOrRepeatedKey { replica_index: u8 },
+    #[error(transparent)]
+    Attestation(#[from] AttestationError),
+    #[error("the ballot key of index {replica_index} is already a member's")]
+    RepeatedKey { replica_index: u8 },
 }

@@ -4,11 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onesum_protocol::Hashable;
+use onesum_protocol::{Hashable, Vote};
 
 use crate::{
     Acceptor, Ballot, Command, Confirmation, Lock, Proposal, Refusal, Reply, Request, Response,
-    StateVote, Successor, VerifiedState, Vote,
+    StateVote, Successor, VerifiedState,
 };
 
 /// Decides the command after one state: that of any lock it finds, and otherwise its own.

@@ -115,7 +115,7 @@ mod tests {
     use onesum_protocol::testing::fingerprint_layout;
 
     use super::*;
-    use crate::{OutcomeProof, Request, Response};
+    use crate::{Request, Response};
 
     #[test]
     fn a_changed_layout_needs_a_new_version() {
@@ -124,7 +124,6 @@ mod tests {
             fingerprint_layout::<Request>(),
             fingerprint_layout::<Response>(),
             fingerprint_layout::<CertifiedState>(),
-            fingerprint_layout::<OutcomeProof>(),
         ];
         assert_eq!(
             fingerprints,
@@ -132,8 +131,7 @@ mod tests {
                 "log record 1: 7fdb07b8",
                 "log request 1: d6ce1edb",
                 "log response 1: 3f75d306",
-                "certified log state 1: 049c9560",
-                "outcome proof 1: 325f724b"
+                "certified log state 1: 049c9560"
             ]
         );
     }

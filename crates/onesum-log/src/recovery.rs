@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable, RoundNumber};
+use onesum_protocol::{
+    Certificate, ChainError, Genesis, GenesisTask, Hashable, Link, LinkChain, LinkKind,
+    LinkProposal, MAX_TASK_COUNT, MigrationRequired, Outcome, Roster, RosterError, RoundNumber,
+    TaskId, Trust, TrustAnchor, Vote,
+};
 
-use crate::boundary::list_boundaries;
 use crate::offer::apply_offers;
-use crate::state::get_round_range;
 use crate::successor::NewStatement;
 use crate::{
-    CertifiedState, ChainError, Link, LinkChain, LinkKind, LinkProposal, LogState, MAX_TASK_COUNT,
-    Offer, OfferError, Roster, RosterError, StateError, Successor, TaskId, TaskState, TrustAnchor,
-    VerifiedState, Vote,
+    CertifiedState, LogState, Offer, OfferError, StateError, Successor, TaskState, VerifiedState,
 };
 
 /// What a new log starts from.
@@ -22,8 +22,10 @@ pub enum RecoveryBase {
     Genesis {
         /// The first roster, which has the trust anchor's authorities.
         roster: Box<Roster>,
-        /// The spec digest of each task.
-        spec_digests: Vec<Digest>,
+        /// The tasks, and where each starts.
+        genesis: Genesis,
+        /// The first task's last outcome under an earlier release, for a replica that has not seen it.
+        last_outcome: Option<Box<Certificate<Outcome>>>,
     },
     /// The log has halted.
     State {
@@ -31,33 +33,61 @@ pub enum RecoveryBase {
         certified: Box<CertifiedState>,
         /// The replicas that take no part, in strictly ascending order.
         absent_indexes: Vec<u8>,
+        /// Random, so that two copies of one deployment recover to different links.
+        nonce: [u8; 32],
     },
 }
 
 impl RecoveryBase {
+    /// Describes the genesis of the new deployment of `trust`.
+    pub fn for_new_task(trust: &Trust) -> Result<Self, MigrationRequired> {
+        Self::for_migration(trust, None, trust.task.root().parameters().first_round)
+    }
+
+    /// Describes the genesis that continues `trust` at `first_round`: see [`Genesis::continue_task`].
+    pub fn for_migration(
+        trust: &Trust,
+        last_outcome: Option<Certificate<Outcome>>,
+        first_round: RoundNumber,
+    ) -> Result<Self, MigrationRequired> {
+        let statement = last_outcome.as_ref().map(|last| &last.statement);
+        Ok(Self::Genesis {
+            roster: Box::new(trust.to_roster()?),
+            genesis: Genesis::continue_task(&trust.task, statement, first_round),
+            last_outcome: last_outcome.map(Box::new),
+        })
+    }
+
     /// Returns what the owners sign and the hosts permit. An attempt that any replica has signed
     /// uses up its `recovery_count`, so the next attempt, also at a genesis, needs a higher one.
     pub fn to_proposal(&self, recovery_count: u32) -> LinkProposal {
-        match self {
+        let (previous_digest, roster, kind) = match self {
             Self::Genesis {
-                roster,
-                spec_digests,
-            } => {
-                let specs_digest = Digest::hash_in_context("onesum v1 log specs", spec_digests);
-                let kind = LinkKind::Genesis { specs_digest };
-                LinkProposal::new(roster.deployment_id, recovery_count, roster, kind)
-            }
+                roster, genesis, ..
+            } => (
+                roster.deployment_id,
+                &**roster,
+                LinkKind::Genesis(genesis.clone()),
+            ),
             Self::State {
                 certified,
                 absent_indexes,
+                nonce,
             } => {
                 let state = &certified.state;
                 let kind = LinkKind::Recovery {
                     base_digest: state.digest(),
                     absent_indexes: absent_indexes.clone(),
+                    nonce: *nonce,
                 };
-                LinkProposal::new(state.link_digest, recovery_count, &state.roster, kind)
+                (state.link_digest, &state.roster, kind)
             }
+        };
+        LinkProposal {
+            previous_digest,
+            recovery_count,
+            roster: roster.clone(),
+            kind,
         }
     }
 }
@@ -80,10 +110,9 @@ impl RecoveryRequest {
     pub fn compute_successor(&self, anchor: &TrustAnchor) -> Result<Successor, RecoveryError> {
         let (mut state, chain, outcomes) = match &self.base {
             RecoveryBase::Genesis {
-                roster,
-                spec_digests,
+                roster, genesis, ..
             } => {
-                let state = build_initial_state(roster, spec_digests)?;
+                let state = build_initial_state(roster, &genesis.tasks)?;
                 (state, LinkChain::new(anchor.clone()), BTreeMap::new())
             }
             RecoveryBase::State { certified, .. } => {
@@ -107,21 +136,32 @@ impl RecoveryRequest {
             Vec::new(),
         )?;
 
-        let boundaries = list_boundaries(&state, self.recovery_count);
-        let link = Link::new(proposal, state.log_index, &state.ballot_keys, &boundaries);
-        (state.link_digest, state.recovery_count) = (link.digest(), self.recovery_count);
-        // Every honest replica that saw the latest release may have lost its disk.
-        for task in state.tasks.values_mut() {
-            task.next_round = *get_round_range(self.recovery_count).start();
-            (task.descriptors, task.release) = (Vec::new(), None);
+        let mut boundaries = state.list_boundaries(self.recovery_count);
+        if let RecoveryBase::Genesis {
+            roster, genesis, ..
+        } = &self.base
+        {
+            for (task_id, task) in list_genesis_tasks(roster, &genesis.tasks) {
+                let boundary = boundaries
+                    .iter_mut()
+                    .find(|boundary| boundary.task_id == task_id);
+                boundary.expect("the state has each task").gap_start = task.gap_start;
+            }
         }
+        // Every honest replica that saw the latest release may have lost its disk.
+        for (task, boundary) in state.tasks.values_mut().zip(&boundaries) {
+            (task.next_round, task.descriptors, task.release) =
+                (boundary.first_round, Vec::new(), None);
+        }
+        let link = Link::new(proposal, state.log_index, &state.ballot_keys, boundaries);
+        chain.check_boundaries(&link)?;
+        (state.link_digest, state.recovery_count) = (link.digest(), self.recovery_count);
         state.describe_rounds(state.link_digest);
         Ok(Successor {
             state,
             statement: Some(NewStatement::Link {
                 link,
                 owner_votes: self.owner_votes.clone(),
-                boundaries,
             }),
             signers,
             outcomes,
@@ -133,24 +173,22 @@ impl RecoveryRequest {
 /// Builds a state that has its roster and tasks, but no link, members or descriptors.
 fn build_initial_state(
     roster: &Roster,
-    spec_digests: &[Digest],
+    genesis_tasks: &[GenesisTask],
 ) -> Result<LogState, RecoveryError> {
     roster.validate()?;
-    if spec_digests.len() > MAX_TASK_COUNT {
+    if genesis_tasks.len() > MAX_TASK_COUNT {
         return Err(RecoveryError::TooManyTasks);
     }
-    let tasks = (spec_digests.iter().zip(0..)).map(|(&spec_digest, task_index)| {
-        let task = TaskState {
-            spec_digest,
-            next_round: RoundNumber::FIRST,
+    let tasks = list_genesis_tasks(roster, genesis_tasks).map(|(task_id, task)| {
+        let state = TaskState {
+            spec_digest: task.spec_digest,
+            next_round: task.first_round,
             descriptors: Vec::new(),
             release: None,
-            last_outcome_digest: None,
+            last_outcome_digest: task.last_outcome_digest,
+            has_outcome: false,
         };
-        (
-            TaskId::compute(spec_digest, task_index, roster.deployment_id),
-            task,
-        )
+        (task_id, state)
     });
     Ok(LogState {
         link_digest: roster.deployment_id,
@@ -159,8 +197,20 @@ fn build_initial_state(
         epoch: 0,
         roster: roster.clone(),
         ballot_keys: Vec::new(),
-        created_task_count: spec_digests.len() as u64,
+        created_task_count: genesis_tasks.len() as u64,
         tasks: tasks.collect(),
+    })
+}
+
+fn list_genesis_tasks<'a>(
+    roster: &'a Roster,
+    tasks: &'a [GenesisTask],
+) -> impl Iterator<Item = (TaskId, &'a GenesisTask)> {
+    (tasks.iter().zip(0..)).map(|(task, task_index)| {
+        (
+            TaskId::compute(task.spec_digest, task_index, roster.deployment_id),
+            task,
+        )
     })
 }
 
@@ -170,7 +220,7 @@ fn build_initial_state(
 pub enum RecoveryError {
     #[error("the roster is invalid: {0}")]
     InvalidRoster(#[from] RosterError),
-    #[error("spec_digests has more than {MAX_TASK_COUNT} entries")]
+    #[error("the genesis has more than {MAX_TASK_COUNT} tasks")]
     TooManyTasks,
     #[error("the base state is invalid: {0}")]
     InvalidBase(#[from] StateError),

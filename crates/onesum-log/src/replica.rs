@@ -1,26 +1,36 @@
 //! One replica's state machine. A request computes a [`Transition`], which yields its response
 //! only after the new record is durable.
 
-use onesum_protocol::{Digest, Hashable, PublicKey, RoundNumber, Signed, SigningKey};
+use onesum_protocol::{
+    Attestation, Certificate, Descriptor, Digest, Genesis, Hashable, Linked, Outcome, PublicKey,
+    Release, RoundKey, RoundNumber, RoundPublicKey, Signed, SigningKey, TaskId, TrustAnchor, Vote,
+};
+use zeroize::Zeroizing;
 
 use crate::record::{Record, SignedRecovery};
 use crate::{
-    Acceptor, Attestation, Ballot, CertifiedState, Command, CommandError, Confirmation, Descriptor,
-    Lock, Offer, Payload, Proposal, RecordError, RecoveryBase, RecoveryError, RecoveryRequest,
-    Refusal, Reply, Request, Response, SeedShare, TaskId, TrustAnchor, VerifiedState, Vote,
+    Acceptor, Ballot, CertifiedState, Command, CommandError, Confirmation, Lock, Offer, Proposal,
+    RecordError, RecoveryBase, RecoveryError, RecoveryRequest, Refusal, Reply, Request, Response,
+    SeedShare, VerifiedState,
 };
 
 /// What a replica needs from the enclave around it.
 pub trait Host {
-    /// Checks a proposed `release` against the entries of the round of `descriptor`.
-    fn check_release(&self, descriptor: &Descriptor, release: &Payload) -> Result<(), String>;
-
-    /// Checks that the round's decided `release` justifies `verdict`.
-    fn check_verdict(
+    /// Checks a proposed `release` against the members of the round of `descriptor`.
+    fn check_release(
         &self,
         descriptor: &Descriptor,
-        release: &Payload,
-        verdict: &Payload,
+        release: Option<&Release>,
+    ) -> Result<(), String>;
+
+    /// Checks a proposed `outcome`, which is consistent with the decided `release`, against the task's limits.
+    fn check_outcome(&self, outcome: &Outcome, release: Option<&Release>) -> Result<(), String>;
+
+    /// Checks that `genesis` continues any state of an earlier release. `last_outcome` is unverified.
+    fn check_genesis(
+        &self,
+        genesis: &Genesis,
+        last_outcome: Option<&Certificate<Outcome>>,
     ) -> Result<(), String>;
 
     /// Returns the digest of the link proposal that the host's administrator permits.
@@ -148,13 +158,66 @@ impl Replica {
         &self,
         task_id: TaskId,
         round: RoundNumber,
-    ) -> Result<(&Descriptor, &Payload), Refusal> {
+    ) -> Result<&Release, Refusal> {
         let (descriptor, release) = self.require_release(task_id, round)?;
         let seed_count = descriptor.seed_count;
         if self.config.replica_index >= seed_count {
             return Err(Refusal::IndexWithoutSeeds { seed_count });
         }
-        Ok((descriptor, release))
+        Ok(release.ok_or(CommandError::NoRelease)?)
+    }
+
+    /// Returns the descriptor of `round` with this member's vote, and its `public_key` for the round
+    /// unless its index has no seeds in it.
+    pub fn describe_round(
+        &self,
+        task_id: TaskId,
+        round: RoundNumber,
+        public_key: &RoundPublicKey,
+        host: &impl Host,
+    ) -> Result<(Descriptor, Vote, Option<RoundKey>), Refusal> {
+        let state = self.require_member()?.state();
+        let next_round = (state.tasks.get(&task_id).ok_or(CommandError::UnknownTask)?).next_round;
+        let descriptor = (state.find_descriptor(task_id, round))
+            .ok_or(CommandError::OtherRound { next_round })?;
+        let ReplicaConfig {
+            replica_index,
+            ref voting_key,
+            ..
+        } = self.config;
+        let vote = Vote::sign(
+            &Linked::new(state.link_digest, descriptor),
+            replica_index,
+            voting_key,
+        );
+        let round_key = (replica_index < descriptor.seed_count).then(|| {
+            let (attestation, ballot_key) =
+                (host.attest_key(self.ballot_key()), &self.record.ballot_key);
+            RoundKey::sign(
+                state.link_digest,
+                descriptor,
+                public_key,
+                &attestation,
+                voting_key,
+                ballot_key,
+            )
+        });
+        Ok((*descriptor, vote, round_key))
+    }
+
+    /// The private ballot key, for the enclave's own statements. It must be stored before any leaves.
+    pub fn ballot_signing_key(&self) -> &SigningKey {
+        &self.record.ballot_key
+    }
+
+    /// The digest of the last genesis or recovery link that the replica signed.
+    pub fn signed_link_digest(&self) -> Option<Digest> {
+        self.record.signed_recovery.map(|signed| signed.link_digest)
+    }
+
+    /// Encodes the held record, as [`Transition::commit`] does.
+    pub fn encode_record(&self) -> Zeroizing<Vec<u8>> {
+        self.record.encode(&self.config)
     }
 
     /// Handles `request`, which may come from a hostile aggregator.
@@ -324,11 +387,18 @@ impl Replica {
                 }
                 _ => return Err(report_later_state(held)),
             };
-            let common_count = held.chain().count_common_links(&base.links);
             (held
                 .chain()
-                .check_fork(common_count, request.recovery_count))
+                .check_recovery_base(&base.links, request.recovery_count))
             .map_err(RecoveryError::from)?;
+        } else if let RecoveryBase::Genesis {
+            genesis,
+            last_outcome,
+            ..
+        } = &request.base
+        {
+            (host.check_genesis(genesis, last_outcome.as_deref()))
+                .map_err(Refusal::EarlierState)?;
         }
         let record = Record {
             signed_recovery: Some(recovery),
@@ -352,7 +422,7 @@ impl Replica {
         &self,
         task_id: TaskId,
         round: RoundNumber,
-    ) -> Result<(&Descriptor, &Payload), Refusal> {
+    ) -> Result<(&Descriptor, Option<&Release>), Refusal> {
         let (descriptor, release) = self
             .require_member()?
             .state()
@@ -394,17 +464,12 @@ fn validate_command(
             release,
         } => {
             let (descriptor, _) = state.get_next_round(*task_id, *round)?;
-            (host.check_release(descriptor, release)).map_err(Refusal::InvalidPayload)
+            (host.check_release(descriptor, release.as_ref())).map_err(Refusal::InvalidPayload)
         }
-        Command::Outcome {
-            task_id,
-            round,
-            verdict,
-            ..
-        } => {
-            let (descriptor, release) = state.get_next_round(*task_id, *round)?;
-            let release = release.ok_or(CommandError::ReleaseUndecided)?;
-            (host.check_verdict(descriptor, release, verdict)).map_err(Refusal::InvalidPayload)
+        Command::Outcome { outcome, .. } => {
+            let (_, release) =
+                state.get_next_round(outcome.descriptor.task_id(), outcome.round())?;
+            (host.check_outcome(outcome, release.flatten())).map_err(Refusal::InvalidPayload)
         }
         Command::Join(_) => Ok(()),
         Command::ChangeRoster(change) => {

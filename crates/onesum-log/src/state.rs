@@ -1,28 +1,12 @@
 //! The public state that the log's commands change.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, Hashable, PublicKey, RoundNumber};
-
-use crate::{Roster, Vote};
-
-/// The limit on the number of tasks.
-pub const MAX_TASK_COUNT: usize = 64;
-
-/// The limit on the length of a [`Payload`], in bytes.
-pub const MAX_PAYLOAD_SIZE: usize = 1_024;
-
-/// The number of round numbers that belong to each `recovery_count`.
-pub const ROUNDS_PER_RECOVERY: u64 = 1_000_000_000;
-
-/// Returns the rounds that a log with `recovery_count` may decide.
-pub(crate) fn get_round_range(recovery_count: u32) -> RangeInclusive<RoundNumber> {
-    let offset = u64::from(recovery_count) * ROUNDS_PER_RECOVERY;
-    RoundNumber(offset + 1)..=RoundNumber(offset + ROUNDS_PER_RECOVERY)
-}
+use onesum_protocol::{
+    Boundary, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Hashable, PublicKey, Release, Roster,
+    RoundNumber, TaskId, get_round_range,
+};
 
 /// The state at one index of the log. It holds nothing secret.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,38 +44,45 @@ impl LogState {
         (self.recovery_count, self.log_index) > (other.recovery_count, other.log_index)
     }
 
+    /// Returns the descriptor of `round`, if it is described and has no outcome.
+    pub fn find_descriptor(&self, task_id: TaskId, round: RoundNumber) -> Option<&Descriptor> {
+        (self.tasks.get(&task_id)?.descriptors.iter()).find(|descriptor| descriptor.round == round)
+    }
+
+    /// Lists the boundaries of a link that follows this state, with `recovery_count`.
+    pub(crate) fn list_boundaries(&self, recovery_count: u32) -> Vec<Boundary> {
+        let min_round = *get_round_range(recovery_count).start();
+        (self.tasks.iter())
+            .map(|(&task_id, task)| Boundary {
+                task_id,
+                first_round: task.next_round.max(min_round),
+                gap_start: task.next_round,
+                last_outcome_digest: task.last_outcome_digest,
+            })
+            .collect()
+    }
+
     /// Describes each task's missing rounds, with selection seeds that derive from `entropy`.
     pub(crate) fn describe_rounds(&mut self, entropy: Digest) {
         let rounds = get_round_range(self.recovery_count);
         for (&task_id, task) in &mut self.tasks {
             for offset in task.descriptors.len() as u64..DESCRIPTOR_LOOKAHEAD {
                 let round = task.next_round.advance_by(offset);
-                task.descriptors
-                    .extend(rounds.contains(&round).then(|| Descriptor {
-                        task_id,
+                task.descriptors.extend(rounds.contains(&round).then(|| {
+                    Descriptor {
+                        task_digest: task_id.0,
                         spec_digest: task.spec_digest,
                         round,
                         seed_count: self.ballot_keys.len() as u8,
                         selection_seed: Digest::hash_in_context(
                             "onesum v1 log selection seed",
                             &(entropy, task_id, round),
-                        ),
-                    }));
+                        )
+                        .0,
+                    }
+                }));
             }
         }
-    }
-}
-
-/// A task's permanent identifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct TaskId(pub Digest);
-
-impl TaskId {
-    /// Computes the id of a task that is created after `created_task_count` others, under
-    /// `link_digest`. For a task of the genesis, `link_digest` is the deployment id.
-    pub fn compute(spec_digest: Digest, created_task_count: u64, link_digest: Digest) -> Self {
-        let origin = (spec_digest, created_task_count, link_digest);
-        Self(Digest::hash_in_context("onesum v1 log task id", &origin))
     }
 }
 
@@ -104,84 +95,10 @@ pub struct TaskState {
     pub next_round: RoundNumber,
     /// The descriptors of `next_round` and the seven rounds after it.
     pub descriptors: Vec<Descriptor>,
-    /// The decided release of `next_round`.
-    pub release: Option<Payload>,
-    /// The digest of the latest [`Outcome`].
-    pub last_outcome_digest: Option<Digest>,
-}
-
-/// What is fixed about a round. It names no key, so it survives every change of replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Descriptor {
-    /// The task.
-    pub task_id: TaskId,
-    /// The digest of the task's parameters.
-    pub spec_digest: Digest,
-    /// The round.
-    pub round: RoundNumber,
-    /// The number of replicas when the round was described. A higher index must get no seed.
-    pub seed_count: u8,
-    /// The seed that selects the round's devices.
-    pub selection_seed: Digest,
-}
-
-/// An encoded release or verdict of at most [`MAX_PAYLOAD_SIZE`] bytes, which only a
-/// [`Host`](crate::Host) interprets.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Payload(Vec<u8>);
-
-impl Payload {
-    /// Wraps `bytes`, unless they exceed [`MAX_PAYLOAD_SIZE`].
-    pub fn new(bytes: Vec<u8>) -> Option<Self> {
-        (bytes.len() <= MAX_PAYLOAD_SIZE).then_some(Self(bytes))
-    }
-
-    /// The encoded value.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl BorshDeserialize for Payload {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::new(Vec::deserialize_reader(reader)?)
-            .ok_or_else(|| io::Error::other(format!("a payload exceeds {MAX_PAYLOAD_SIZE} bytes")))
-    }
-}
-
-/// How a round ended.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outcome {
-    /// The round's descriptor.
-    pub descriptor: Descriptor,
-    /// The digest of the task's previous outcome.
-    pub previous_digest: Option<Digest>,
-    /// The verdict.
-    pub verdict: Payload,
-}
-
-impl Hashable for Outcome {
-    const CONTEXT: &'static str = "onesum v1 log outcome";
-}
-
-/// The statement that the votes on an outcome sign.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LinkedOutcome {
-    /// The link under which the outcome was decided.
-    pub link_digest: Digest,
-    /// The outcome.
-    pub outcome: Outcome,
-}
-
-impl Hashable for LinkedOutcome {
-    const CONTEXT: &'static str = "onesum v1 log linked outcome";
-}
-
-/// An outcome with a quorum's votes. [`OutcomeProof`](crate::OutcomeProof) verifies it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OutcomeCertificate {
-    /// What the votes sign.
-    pub statement: LinkedOutcome,
-    /// Signatures by the voting keys of the statement's link.
-    pub votes: Vec<Vote>,
+    /// The decision on `next_round`: a release, or that it has none.
+    pub release: Option<Option<Release>>,
+    /// The digest of the latest known outcome, or zero.
+    pub last_outcome_digest: Digest,
+    /// Whether the log decided that outcome, so that a certified state has its certificate.
+    pub has_outcome: bool,
 }

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Signature, SigningKey};
-
-use crate::chain::RequiredSigners;
-use crate::{
-    Boundary, CertifiedState, Link, LinkedOutcome, LogState, OutcomeCertificate, SignedLink,
-    TaskId, Vote,
+use onesum_protocol::{
+    Certificate, Link, Linked, Outcome, RequiredSigners, Signature, SignedLink, SigningKey, TaskId,
+    Vote,
 };
+
+use crate::{CertifiedState, LogState};
 
 /// The result of a command, genesis or recovery.
 #[derive(Clone, Debug)]
@@ -18,19 +17,15 @@ pub struct Successor {
     pub(crate) statement: Option<NewStatement>,
     pub(crate) signers: RequiredSigners,
     /// The certificates of the previous state.
-    pub(crate) outcomes: BTreeMap<TaskId, OutcomeCertificate>,
+    pub(crate) outcomes: BTreeMap<TaskId, Certificate<Outcome>>,
     pub(crate) links: Vec<SignedLink>,
 }
 
 /// What a successor certifies for devices.
 #[derive(Clone, Debug)]
 pub(crate) enum NewStatement {
-    Outcome(LinkedOutcome),
-    Link {
-        link: Link,
-        owner_votes: Vec<Vote>,
-        boundaries: Vec<Boundary>,
-    },
+    Outcome(Outcome),
+    Link { link: Link, owner_votes: Vec<Vote> },
 }
 
 /// One replica's signatures on a [`Successor`], by its voting key.
@@ -57,20 +52,12 @@ impl Successor {
         &self.state
     }
 
-    /// The new link's boundaries, which a server must archive for [`crate::BoundaryProof`].
-    pub fn boundaries(&self) -> Option<&[Boundary]> {
-        match &self.statement {
-            Some(NewStatement::Link { boundaries, .. }) => Some(boundaries),
-            _ => None,
-        }
-    }
-
     /// Signs the state and any new outcome or link as `replica_index`.
     pub fn sign(&self, replica_index: u8, voting_key: &SigningKey) -> StateVote {
         StateVote {
             state_vote: Vote::sign(&self.state, replica_index, voting_key),
             statement_signature: self.statement.as_ref().map(|statement| match statement {
-                NewStatement::Outcome(outcome) => voting_key.sign(outcome),
+                NewStatement::Outcome(outcome) => voting_key.sign(&self.link_outcome(outcome)),
                 NewStatement::Link { link, .. } => voting_key.sign(link),
             }),
         }
@@ -83,7 +70,7 @@ impl Successor {
             && match (&self.statement, vote.to_statement_vote()) {
                 (None, None) => true,
                 (Some(NewStatement::Outcome(outcome)), Some(vote)) => {
-                    vote.verify(outcome, keys).is_ok()
+                    vote.verify(&self.link_outcome(outcome), keys).is_ok()
                 }
                 (Some(NewStatement::Link { link, .. }), Some(vote)) => {
                     vote.verify(link, keys).is_ok()
@@ -103,15 +90,14 @@ impl Successor {
         match self.statement.clone() {
             None => {}
             Some(NewStatement::Outcome(statement)) => {
-                let (task_id, votes) = (
-                    statement.outcome.descriptor.task_id,
-                    statement_votes.collect(),
-                );
-                outcomes.insert(task_id, OutcomeCertificate { statement, votes });
+                let certificate = Certificate {
+                    statement,
+                    link_digest: self.state.link_digest,
+                    votes: statement_votes.collect(),
+                };
+                outcomes.insert(statement.descriptor.task_id(), certificate);
             }
-            Some(NewStatement::Link {
-                link, owner_votes, ..
-            }) => links.push(SignedLink {
+            Some(NewStatement::Link { link, owner_votes }) => links.push(SignedLink {
                 link,
                 owner_votes,
                 replica_votes: statement_votes.collect(),
@@ -123,5 +109,9 @@ impl Successor {
             outcomes,
             links,
         })
+    }
+
+    fn link_outcome(&self, outcome: &Outcome) -> Linked {
+        Linked::new(self.state.link_digest, outcome)
     }
 }

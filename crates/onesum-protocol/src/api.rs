@@ -10,6 +10,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use crate::RefusalReason;
 use crate::{
     AbortReason, AssignmentError, DecodeError, DeviceId, Digest, Document, EntryError,
     MigrationRequired, ModelDigest, PublicKey, RoundNumber, Task, Trust,
@@ -120,37 +121,8 @@ pub struct RefusedUpload {
     pub device_id: DeviceId,
     /// The check that failed.
     pub reason: RefusalReason,
-    /// Whether two replicas gave the same failing reply, or the check needs no replica.
+    /// Whether two replicas agreed on the verdict, or the aggregator checked it itself.
     pub is_confirmed: bool,
-}
-
-/// The check that an upload failed.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-    strum::IntoStaticStr,
-    strum::VariantArray,
-    thiserror::Error,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum RefusalReason {
-    #[error("the body has a non-canonical residue or scalar")]
-    Encoding,
-    #[error(
-        "the proof does not show that the update is masked with its key and within the norm bound"
-    )]
-    Proof,
-    #[error("the commitment does not match the masked update")]
-    Commitment,
 }
 
 /// `GET` returns the round's outcome certificate.
@@ -158,7 +130,7 @@ pub fn build_outcome_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/outcome")
 }
 
-/// `GET` returns the round's result file: the sum with its opening.
+/// `GET` returns the round's result file: its index and its rows.
 pub fn build_sum_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/sum")
 }
@@ -408,9 +380,7 @@ impl From<EntryError> for Problem {
                 ErrorCode::InvalidCredential
             }
             EntryError::InvalidSignature => ErrorCode::InvalidSignature,
-            EntryError::WeakEncapsulation | EntryError::InvalidCommitment => {
-                ErrorCode::InvalidEntry
-            }
+            EntryError::OtherVersion => ErrorCode::UpgradeRequired,
             EntryError::NotSelected => ErrorCode::NotSelected,
         };
         Self::new(code, error)
@@ -457,8 +427,10 @@ pub enum ErrorCode {
     MethodNotAllowed,
     /// The `Range` header starts at or after the end of the file.
     RangeNotSatisfiable,
-    /// The entry is malformed or holds an invalid point.
+    /// The entry is malformed.
     InvalidEntry,
+    /// The entry has the format of an earlier release.
+    UpgradeRequired,
     /// The credential is not from the task's enrolment authority.
     InvalidCredential,
     /// The signature of an entry or a model assignment is wrong, or is for another round or task.
@@ -473,8 +445,10 @@ pub enum ErrorCode {
     WrongLength,
     /// The body ended or went silent early. The upload can resume.
     IncompleteBody,
-    /// The body does not have the signed digest.
+    /// The upload does not have the signed digests.
     WrongDigest,
+    /// Too few of the upload's envelopes open. Prepare the update again for the current announcement.
+    StaleRoundKeys,
     /// Final: the entry names another model than the round's.
     WrongModel,
     /// Final: the body failed validation. This is the device's one verdict for the round.
@@ -545,11 +519,13 @@ impl ErrorCode {
             Self::IncompleteBody => (408, true),
             Self::WrongOffset | Self::Superseded | Self::ModelPending => (409, true),
             Self::ConflictingUpdate
+            | Self::StaleRoundKeys
             | Self::WrongModel
             | Self::ModelConflict
             | Self::UntrustedReceiptKey => (409, false),
             Self::RangeNotSatisfiable => (416, false),
             Self::InvalidUpload => (422, false),
+            Self::UpgradeRequired => (426, false),
             Self::RoundClosed
             | Self::RoundFull
             | Self::RoundInGap

@@ -2,13 +2,13 @@
 //!
 //! Borsh is canonical, so a value has exactly one encoding and decoding rejects trailing bytes.
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hex::FromHexError;
 use serde::de::{self, Deserializer, Unexpected, Visitor};
 
-use crate::{Digest, Version};
+use crate::Digest;
 
 /// Length of the magic and version that open every [`Document`].
 pub(crate) const HEADER_SIZE: usize = 5;
@@ -51,21 +51,42 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("messages hold no floats and fewer than 2^32 items")
 }
 
+/// Decodes a document of the current version, or converts one of version 1, which has the type `Old`.
+pub(crate) fn decode_or_convert<T: Document, Old: BorshDeserialize>(
+    bytes: &[u8],
+    convert: impl FnOnce(Old) -> T,
+) -> Result<T, DecodeError> {
+    match strip_header(bytes, T::NAME, T::MAGIC, 1) {
+        Ok(payload) => decode_as(T::NAME, payload).map(convert),
+        Err(_) => decode_payload(strip_header(bytes, T::NAME, T::MAGIC, T::VERSION)?),
+    }
+}
+
+pub(crate) fn read_field<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
 fn decode_payload<T: Document>(payload: &[u8]) -> Result<T, DecodeError> {
+    decode_as(T::NAME, payload)
+}
+
+fn decode_as<T: BorshDeserialize>(name: &'static str, payload: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(payload).map_err(|error| DecodeError::Malformed {
-        name: T::NAME,
+        name,
         reason: error.to_string(),
     })
 }
 
-/// Decodes a document whose structure starts with a [`Version`], which is also the header's.
+/// Decodes a document whose structure starts with a [`Version`](crate::Version), which is also the header's.
 pub(crate) fn decode_versioned<T: Document>(bytes: &[u8]) -> Result<T, DecodeError> {
-    strip_header(bytes, T::NAME, T::MAGIC, Version::V1 as u8)
-        .or_else(|_| strip_header(bytes, T::NAME, T::MAGIC, Version::V2 as u8))?;
+    match strip_header(bytes, T::NAME, T::MAGIC, T::VERSION) {
+        Ok(_) | Err(DecodeError::UnsupportedVersion { version: 1 | 2, .. }) => {}
+        Err(error) => return Err(error),
+    }
     decode_payload(&bytes[T::MAGIC.len()..])
 }
 
-/// Hashes a structure without its leading [`Version`], which `context` must name.
+/// Hashes a structure without its leading [`Version`](crate::Version), which `context` must name.
 pub(crate) fn hash_versioned(context: &str, value: &impl BorshSerialize) -> Digest {
     Digest(blake3::derive_key(context, &encode(value)[1..]))
 }

@@ -16,7 +16,7 @@ pub struct DeviceConfirmation {
     pub nonce: Digest,
     /// The device's credential.
     pub credential: Credential,
-    /// The device's signature on the task's digest, `nonce` and its id.
+    /// The device's signature on the epoch's digest, `nonce` and its id.
     pub signature: Signature,
 }
 
@@ -27,7 +27,7 @@ impl Document for DeviceConfirmation {
 
 #[derive(BorshSerialize)]
 struct ConfirmationStatement {
-    task_digest: Digest,
+    epoch_digest: Digest,
     nonce: Digest,
     device_id: DeviceId,
 }
@@ -40,7 +40,7 @@ impl DeviceConfirmation {
     /// Signs `nonce` for the epoch `task`.
     pub fn sign(task: &Task, nonce: Digest, device: &Device) -> Self {
         let statement = ConfirmationStatement {
-            task_digest: task.digest(),
+            epoch_digest: task.epoch_digest(),
             nonce,
             device_id: device.id(),
         };
@@ -55,7 +55,7 @@ impl DeviceConfirmation {
     pub fn verify(&self, task: &Task) -> Result<DeviceId, EntryError> {
         let enrolment = self.credential.enrolment;
         let statement = ConfirmationStatement {
-            task_digest: task.digest(),
+            epoch_digest: task.epoch_digest(),
             nonce: self.nonce,
             device_id: enrolment.device_id,
         };

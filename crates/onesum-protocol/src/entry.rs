@@ -1,33 +1,56 @@
 //! A member's entry, and the one rule that admits it.
 //!
-//! Aggregator, enclave and auditor all call [`Round::validate_entries`]. If an entry could earn a
-//! receipt and then be refused by the enclave, one device could stop a round.
+//! Aggregator, enclave and auditor all call [`Round::validate_entries`], so an entry that has earned a
+//! receipt passes every later check.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::Commitment;
 
+use crate::codec::{decode_or_convert, encode, read_field};
 use crate::signing::SignatureClaim;
 use crate::{
-    Credential, Device, DeviceId, Digest, Document, Encapsulation, Hashable, ModelDigest, Round,
-    Signature, Version,
+    Credential, DecodeError, Device, DeviceId, Digest, Document, Hashable, ModelDigest, Round,
+    Signature, Version, legacy,
 };
 
 /// Entries per signature batch. Larger batches save little time and cost the enclave memory.
 const SIGNATURE_BATCH_SIZE: usize = 256;
 
-/// Everything about a member except its masked update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A member's signed claim to one upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// The device's credential.
     pub credential: Credential,
-    /// The encapsulation of the member's secrets.
-    pub encapsulation: Encapsulation,
-    /// The encoded commitment to the update.
-    pub commitment: [u8; 32],
-    /// The digest of the body's header, which holds the digests of the rest.
-    pub body_digest: Digest,
+    /// The digest of the upload's header, which covers its envelopes, seeds, body and commitments.
+    /// In versions 1 and 2, the encapsulation of the member's seed.
+    pub header_digest: Digest,
+    /// The plain BLAKE3 digest of the upload's proof. In versions 1 and 2, the digest of its body.
+    pub proof_digest: Digest,
     /// The device's signature on the other fields, the descriptor digest and the model digest.
     pub signature: Signature,
+    /// The commitment, which only an entry of version 1 or 2 has.
+    pub legacy_commitment: Option<[u8; 32]>,
+}
+
+impl BorshSerialize for Entry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.write_signed_fields(writer)?;
+        self.signature.serialize(writer)
+    }
+}
+
+/// [`legacy::Entry`] decodes an entry of version 1 or 2.
+impl BorshDeserialize for Entry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            credential: read_field(reader)?,
+            header_digest: read_field(reader)?,
+            proof_digest: read_field(reader)?,
+            signature: read_field(reader)?,
+            legacy_commitment: None,
+        })
+    }
 }
 
 impl Hashable for Entry {
@@ -37,30 +60,53 @@ impl Hashable for Entry {
 impl Document for Entry {
     const NAME: &'static str = "entry";
     const MAGIC: [u8; 4] = *b"1SEN";
+    const VERSION: u8 = 2;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        encode(&(Self::MAGIC, self.get_document_version(), self))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_or_convert(bytes, |legacy::Entry(entry)| entry)
+    }
 }
 
 impl Entry {
-    /// The length of an encoded entry, without a document header.
-    pub const SIZE: usize = 272;
+    /// The length of an encoded entry of version 3, without a document header.
+    pub const SIZE: usize = 240;
 
     /// Signs an entry for `round`.
     pub fn sign(
         round: &Round,
         device: &Device,
-        encapsulation: Encapsulation,
-        commitment: [u8; 32],
-        body_digest: Digest,
+        header_digest: Digest,
+        proof_digest: Digest,
     ) -> Self {
-        let credential = *device.credential();
-        let mut entry = Self {
-            credential,
-            encapsulation,
-            commitment,
-            body_digest,
+        let unsigned = Self {
+            credential: *device.credential(),
+            header_digest,
+            proof_digest,
             signature: Signature([0; 64]),
+            legacy_commitment: None,
         };
-        entry.signature = device.signing_key().sign(&entry.to_statement(round));
-        entry
+        unsigned.with_signature(round, device)
+    }
+
+    pub(crate) fn with_signature(self, round: &Round, device: &Device) -> Self {
+        Self {
+            signature: device.signing_key().sign(&EntryStatement(&self, round)),
+            ..self
+        }
+    }
+
+    /// Whether the entry has the form of versions 1 and 2.
+    pub fn is_legacy(&self) -> bool {
+        self.legacy_commitment.is_some()
+    }
+
+    /// The version of a document that holds this entry.
+    pub(crate) fn get_document_version(&self) -> u8 {
+        if self.is_legacy() { 1 } else { Self::VERSION }
     }
 
     /// The member's id.
@@ -68,18 +114,12 @@ impl Entry {
         self.credential.enrolment.device_id
     }
 
-    fn to_statement(self, round: &Round) -> EntryStatement {
-        EntryStatement {
-            version: round.task().version(),
-            common: CommonFields {
-                descriptor_digest: round.descriptor_digest(),
-                credential: self.credential,
-                encapsulation: self.encapsulation,
-                commitment: self.commitment,
-                body_digest: self.body_digest,
-            },
-            model_digest: round.model_digest(),
+    fn write_signed_fields(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        (self.credential, self.header_digest).serialize(writer)?;
+        if let Some(commitment) = self.legacy_commitment {
+            commitment.serialize(writer)?;
         }
+        self.proof_digest.serialize(writer)
     }
 
     /// Whether the device signed this entry for the descriptor and the model of `round`.
@@ -94,7 +134,7 @@ impl Entry {
         [
             self.credential
                 .to_claim(round.task().parameters().enrolment_key),
-            SignatureClaim::new(device_key, &self.to_statement(round), self.signature),
+            SignatureClaim::new(device_key, &EntryStatement(&self, round), self.signature),
         ]
     }
 }
@@ -103,7 +143,6 @@ impl Entry {
 #[derive(Clone, Copy, Debug)]
 pub struct ValidEntry {
     entry: Entry,
-    commitment: Commitment,
     model_digest: ModelDigest,
 }
 
@@ -117,11 +156,6 @@ impl ValidEntry {
     pub fn model_digest(&self) -> ModelDigest {
         self.model_digest
     }
-
-    /// The decoded commitment.
-    pub fn commitment(&self) -> Commitment {
-        self.commitment
-    }
 }
 
 impl Round {
@@ -133,7 +167,7 @@ impl Round {
             .map_err(|invalid| invalid.source)
     }
 
-    /// Validates each entry's signatures, points and selection. An entry's verdict does not depend
+    /// Validates each entry's signatures, form and selection. An entry's verdict does not depend
     /// on the other entries; in particular, repeated devices are the caller's concern.
     pub fn validate_entries(&self, entries: &[Entry]) -> Result<Vec<ValidEntry>, InvalidEntry> {
         let mut valid_entries = Vec::with_capacity(entries.len());
@@ -141,7 +175,9 @@ impl Round {
             let claims = batch.iter().flat_map(|entry| entry.to_claims(self));
             let is_batch_signed = SignatureClaim::verify_batch(claims).is_ok();
             for entry in batch {
-                let signatures = if is_batch_signed {
+                let signatures = if entry.is_legacy() != self.descriptor().is_legacy() {
+                    Err(EntryError::OtherVersion)
+                } else if is_batch_signed {
                     Ok(())
                 } else {
                     self.check_signatures(entry)
@@ -169,17 +205,11 @@ impl Round {
         if entry.credential.enrolment.device_key.has_weak_encoding() {
             return Err(EntryError::WeakDeviceKey);
         }
-        if !entry.encapsulation.is_strong() {
-            return Err(EntryError::WeakEncapsulation);
-        }
         if !self.is_selected(entry.device_id()) {
             return Err(EntryError::NotSelected);
         }
-        let commitment =
-            Commitment::from_bytes(&entry.commitment).ok_or(EntryError::InvalidCommitment)?;
         Ok(ValidEntry {
             entry: *entry,
-            commitment,
             model_digest: self.model_digest(),
         })
     }
@@ -195,10 +225,8 @@ pub enum EntryError {
     InvalidSignature,
     #[error("the device key is not canonical or has small order")]
     WeakDeviceKey,
-    #[error("the encapsulation is not canonical or has small order")]
-    WeakEncapsulation,
-    #[error("the commitment is not a ristretto255 point")]
-    InvalidCommitment,
+    #[error("the entry has the format of another protocol version than its round; upgrade onesum")]
+    OtherVersion,
     #[error("the device is not selected for this round")]
     NotSelected,
 }
@@ -214,31 +242,29 @@ pub struct InvalidEntry {
 }
 
 /// What the device signs.
-#[derive(BorshSerialize)]
-struct EntryStatement {
-    #[borsh(skip)]
-    version: Version,
-    common: CommonFields,
-    model_digest: ModelDigest,
+struct EntryStatement<'a>(&'a Entry, &'a Round);
+
+impl BorshSerialize for EntryStatement<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(entry, round) = self;
+        round.descriptor_digest().serialize(writer)?;
+        entry.write_signed_fields(writer)?;
+        match round.task().version() {
+            Version::V1 => Ok(()),
+            Version::V2 | Version::V3 => round.model_digest().serialize(writer),
+        }
+    }
 }
 
-/// The fields that both versions sign.
-#[derive(BorshSerialize)]
-struct CommonFields {
-    descriptor_digest: Digest,
-    credential: Credential,
-    encapsulation: Encapsulation,
-    commitment: [u8; 32],
-    body_digest: Digest,
-}
-
-impl Hashable for EntryStatement {
-    const CONTEXT: &'static str = "onesum v2 entry statement";
+impl Hashable for EntryStatement<'_> {
+    const CONTEXT: &'static str = "onesum v3 entry statement";
 
     fn digest(&self) -> Digest {
-        match self.version {
-            Version::V1 => Digest::hash_in_context("onesum v1 entry statement", &self.common),
-            Version::V2 => Digest::hash_in_context(Self::CONTEXT, self),
-        }
+        let context = match self.1.task().version() {
+            Version::V1 => "onesum v1 entry statement",
+            Version::V2 => "onesum v2 entry statement",
+            Version::V3 => Self::CONTEXT,
+        };
+        Digest::hash_in_context(context, self)
     }
 }

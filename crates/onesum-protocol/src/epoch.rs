@@ -1,176 +1,283 @@
-//! The signed chain by which a task continues under a new ratchet.
+//! A task's epochs, and the chain document from which a device derives them.
 //!
-//! The trust file's task is epoch 0. Each later epoch is a [`Task`] of its own, whose digest is that
-//! of its [`Epoch`]. Every descriptor, vote and receipt names that digest, so each round key belongs
-//! to exactly one epoch, and no decision needs quorums of two epochs to intersect.
+//! An epoch is the rounds from one recovery to the next. The trust file's task is epoch 0. The
+//! genesis of a task that an earlier release ran also begins one.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::chain::check_replacement;
+use crate::codec::decode_or_convert;
+use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
 use crate::{
-    Digest, Document, Hashable, Outcome, PublicKey, REPLICA_COUNT, RoundNumber, Signature,
-    SigningKey, Task, TaskParameters, Trust, Version,
+    ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
+    OWNER_THRESHOLD, Outcome, RoundNumber, SignedLink, Task, Trust, Version,
 };
 
-/// How many of the trust file's `owner_keys` authorize an epoch.
-pub const OWNER_THRESHOLD: usize = 2;
-
-/// The longest chain. It fits in one request to a replica.
-pub const MAX_EPOCH_COUNT: usize = 64;
-
-/// What changes at the start of an epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The start of an epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Epoch {
-    /// The task digest of the preceding epoch.
-    pub previous_digest: Digest,
-    /// Above that of the preceding epoch, and of every other chain that the owners know.
-    pub recovery_count: u64,
-    /// Those of the preceding epoch, except for `first_round`, which ends the gap.
-    pub parameters: TaskParameters,
+    /// The digest of the link that began it, or of an earlier release's [`legacy::Epoch`].
+    pub digest: Digest,
     /// The first round whose outcome the owners did not have.
     pub gap_start: RoundNumber,
-    /// The digest of the outcome of the round before `gap_start`, or zero if `gap_start` is 1.
+    /// The epoch's first round, which ends the gap.
+    pub first_round: RoundNumber,
+    /// The digest of the last outcome that the owners had, or zero.
     pub last_outcome_digest: Digest,
-    /// A replica without which the other three generate the ratchet.
-    pub absent_replica: Option<u8>,
-    /// Random, so that two recoveries of one backup give different epochs.
-    pub nonce: [u8; 32],
+    /// The replicas that took no part.
+    pub absent_indexes: Vec<u8>,
+    /// What began it.
+    pub kind: EpochKind,
 }
 
-impl Hashable for Epoch {
-    const CONTEXT: &'static str = "onesum v2 epoch";
+/// The events that begin an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochKind {
+    /// A recovery under an earlier release.
+    LegacyRecovery,
+    /// A genesis that continues an earlier release's rounds, or that repeats a failed attempt.
+    Genesis,
+    /// A recovery of the log.
+    Recovery,
 }
 
 impl Epoch {
     /// The rounds in which an existing certificate stands, and every other round counts as aborted.
     pub fn gap(&self) -> Range<RoundNumber> {
-        self.gap_start..self.parameters.first_round
+        self.gap_start..self.first_round
     }
 
-    /// Whether `outcome` is the one after which the gap begins.
+    /// Whether `outcome` is the last that was known when the epoch began.
     pub fn follows_outcome(&self, outcome: &Outcome) -> bool {
-        (outcome.round().next(), outcome.digest()) == (self.gap_start, self.last_outcome_digest)
+        outcome.round() < self.gap_start && outcome.digest() == self.last_outcome_digest
+    }
+
+    /// Returns the `previous_digest` of the epoch's first outcome.
+    pub fn get_previous_digest(&self) -> Digest {
+        match self.kind {
+            EpochKind::LegacyRecovery => self.digest,
+            EpochKind::Genesis | EpochKind::Recovery => self.last_outcome_digest,
+        }
     }
 }
 
-/// Who decided an epoch.
+/// What leads from a trust file to the current task: links, or an earlier release's epochs. It is
+/// unverified until [`Trust::with_epochs`] accepts it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Authorization {
-    /// The owners alone, by strictly ascending key.
-    Owners([(PublicKey, Signature); OWNER_THRESHOLD]),
-}
+pub struct EpochChain(ChainContent);
 
-/// One link of an [`EpochChain`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedEpoch {
-    /// It is unverified until [`Trust::with_epochs`] accepts it.
-    pub epoch: Epoch,
-    /// The signatures on `epoch`.
-    pub authorization: Authorization,
+enum ChainContent {
+    /// Before the genesis. The empty chain has this form.
+    LegacyEpochs(Vec<SignedEpoch>),
+    /// The genesis, and the links after it.
+    Links(Vec<SignedLink>),
 }
 
-impl SignedEpoch {
-    /// Signs `epoch` with two of the owner's keys.
-    pub fn sign(epoch: Epoch, owner_keys: [&SigningKey; OWNER_THRESHOLD]) -> Self {
-        let mut signatures = owner_keys.map(|key| (key.public_key(), key.sign(&epoch)));
-        signatures.sort_by_key(|(signer, _)| *signer);
-        Self {
-            epoch,
-            authorization: Authorization::Owners(signatures),
-        }
-    }
-
-    fn is_authorized(&self, owner_keys: &[PublicKey]) -> bool {
-        let Authorization::Owners(signatures) = &self.authorization;
-        signatures.is_sorted_by(|left, right| left.0 < right.0)
-            && signatures.iter().all(|(signer, signature)| {
-                owner_keys.contains(signer) && signer.verify(&self.epoch, signature).is_ok()
-            })
-    }
-
-    /// Returns the task of this epoch, if it may follow `previous`.
-    fn verify_link(&self, previous: &Task, owner_keys: &[PublicKey]) -> Result<Task, EpochError> {
-        let (epoch, number) = (&self.epoch, previous.epoch_number() + 1);
-        if epoch.previous_digest != previous.digest() || previous.version() != Version::V2 {
-            return Err(EpochError::BrokenLink(number));
-        }
-        if !self.is_authorized(owner_keys) {
-            return Err(EpochError::Unauthorized(number));
-        }
-        let first_round = epoch.parameters.first_round;
-        if epoch.recovery_count <= previous.recovery_count()
-            || first_round <= previous.parameters().first_round
-            || !(RoundNumber::FIRST..=first_round).contains(&epoch.gap_start)
-            || (epoch.absent_replica).is_some_and(|index| usize::from(index) >= REPLICA_COUNT)
-        {
-            return Err(EpochError::OutOfRange(number));
-        }
-        // Owners who could name the voting or enrolment keys could certify any sum by themselves.
-        let expected_parameters = TaskParameters {
-            first_round,
-            ..previous.parameters().clone()
-        };
-        if epoch.parameters != expected_parameters {
-            return Err(EpochError::ChangedParameters(number));
-        }
-        Ok(previous.append_epoch(self))
+impl Default for EpochChain {
+    fn default() -> Self {
+        Self::from_legacy_epochs(Vec::new())
     }
 }
-
-/// The epochs after the trust file's task, in order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EpochChain(pub Vec<SignedEpoch>);
 
 impl Document for EpochChain {
     const NAME: &'static str = "epoch chain";
     const MAGIC: [u8; 4] = *b"1SEC";
+    const VERSION: u8 = 2;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_or_convert(bytes, Self::from_legacy_epochs)
+    }
+}
+
+/// Orders the chains of one task: a chain that may replace another does not rank lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChainRank {
+    has_genesis: bool,
+    recovery_count: u64,
+    link_count: usize,
 }
 
 impl EpochChain {
-    /// Verifies every link from epoch 0 of `task`, and returns the last epoch's task.
-    pub fn verify_links(&self, task: &Task, owner_keys: &[PublicKey]) -> Result<Task, EpochError> {
-        if self.0.len() > MAX_EPOCH_COUNT {
-            return Err(EpochError::TooLong(self.0.len()));
+    /// Wraps the links of a certified state.
+    pub fn from_links(links: Vec<SignedLink>) -> Self {
+        match links.is_empty() {
+            true => Self::default(),
+            false => Self(ChainContent::Links(links)),
         }
-        (self.0.iter()).try_fold(task.root().clone(), |task, link| {
-            link.verify_link(&task, owner_keys)
+    }
+
+    /// Wraps the chain of an earlier release.
+    pub fn from_legacy_epochs(epochs: Vec<SignedEpoch>) -> Self {
+        Self(ChainContent::LegacyEpochs(epochs))
+    }
+
+    /// The links, from the genesis.
+    pub fn links(&self) -> &[SignedLink] {
+        match &self.0 {
+            ChainContent::LegacyEpochs(_) => &[],
+            ChainContent::Links(links) => links,
+        }
+    }
+
+    /// The epochs of an earlier release, which a genesis contains.
+    pub fn legacy_epochs(&self) -> &[SignedEpoch] {
+        match (
+            &self.0,
+            self.links().first().map(|first| &first.link.proposal.kind),
+        ) {
+            (ChainContent::LegacyEpochs(epochs), _) => epochs,
+            (_, Some(LinkKind::Genesis(genesis))) => &genesis.earlier_epochs,
+            _ => &[],
+        }
+    }
+
+    /// Whether the chain has no link and no epoch.
+    pub fn is_empty(&self) -> bool {
+        self.links().is_empty() && self.legacy_epochs().is_empty()
+    }
+
+    /// Returns the chain's position among those of its task.
+    pub fn rank(&self) -> ChainRank {
+        ChainRank {
+            link_count: self.links().len(),
+            ..self.epoch_rank()
+        }
+    }
+
+    /// Like [`Self::rank`], but a roster change does not raise it.
+    pub fn epoch_rank(&self) -> ChainRank {
+        let last = self.links().last();
+        ChainRank {
+            has_genesis: last.is_some(),
+            recovery_count: last.map_or_else(
+                || legacy::get_recovery_count(self.legacy_epochs()),
+                |last| last.link.proposal.recovery_count.into(),
+            ),
+            link_count: 0,
+        }
+    }
+
+    /// Returns the first round of the last epoch of the deployment's first task, unless the chain is empty.
+    pub fn find_first_round(&self) -> Option<RoundNumber> {
+        let mut links = self.links().iter().map(|signed| &signed.link);
+        match links.rfind(|link| link.proposal.kind != LinkKind::RosterChange) {
+            Some(link) => {
+                let task_id = crate::TaskId(link.proposal.roster.deployment_id);
+                Some(link.find_boundary(task_id)?.first_round)
+            }
+            None => Some(self.legacy_epochs().last()?.epoch.parameters.first_round),
+        }
+    }
+
+    /// Checks that `offered` equals this chain, extends it, or has a higher `recovery_count` and all its
+    /// roster changes. A chain with a genesis replaces every chain without one. Both must be verified.
+    pub fn check_successor(&self, offered: &Self) -> Result<(), EpochError> {
+        let (held_links, offered_links) = (self.links(), offered.links());
+        if held_links.is_empty() && offered_links.is_empty() {
+            return legacy::check_successor(self.legacy_epochs(), offered.legacy_epochs());
+        }
+        check_replacement(held_links, offered_links).map_err(|error| match error {
+            ChainError::Truncated => EpochError::Outdated {
+                offered: offered_links.len() as u64,
+                known: held_links.len() as u64,
+            },
+            ChainError::OmitsRosterChange => EpochError::OmitsRosterChange,
+            _ => EpochError::Forked,
         })
     }
+}
 
-    /// The last epoch's `recovery_count`, which is 0 in epoch 0.
-    pub fn recovery_count(&self) -> u64 {
-        self.0.last().map_or(0, |link| link.epoch.recovery_count)
-    }
-
-    /// Checks that `offered` ends at this chain's last epoch, extends it, or has a higher
-    /// `recovery_count`. Both chains must be verified.
-    pub fn check_successor(&self, offered: &Self) -> Result<(), EpochError> {
-        if offered.extends(self) || offered.recovery_count() > self.recovery_count() {
-            Ok(())
-        } else if self.extends(offered) {
-            Err(EpochError::Outdated {
-                offered: offered.0.len() as u64,
-                known: self.0.len() as u64,
-            })
-        } else {
-            Err(EpochError::Forked)
+impl Task {
+    /// Returns the trust file's task at the end of `chain`. The result may be older than `self`.
+    pub fn with_chain(&self, chain: &LinkChain) -> Result<Self, EpochError> {
+        let (mut task, links) = (self.to_file_task(), chain.links());
+        let Some(first) = links.first() else {
+            return Ok(task);
+        };
+        let LinkKind::Genesis(genesis) = &first.link.proposal.kind else {
+            return Err(EpochError::OtherTask);
+        };
+        let anchor = chain.anchor();
+        if task.version() == Version::V1
+            || anchor.deployment_id != task.id().0
+            || anchor.authorities.voting_keys != task.voting_keys()
+            || genesis.tasks.first().map(|first| first.spec_digest) != Some(task.spec_digest())
+        {
+            return Err(EpochError::OtherTask);
         }
+        task = legacy::verify_epochs(
+            &genesis.earlier_epochs,
+            &task,
+            &anchor.authorities.owner_keys,
+        )?;
+        let mut link_count = 0;
+        for epoch_links in
+            links.chunk_by(|_, next| next.link.proposal.kind == LinkKind::RosterChange)
+        {
+            if (epoch_links.iter()).any(|signed| signed.link.find_boundary(task.id()).is_none()) {
+                return Err(EpochError::OtherTask);
+            }
+            link_count += epoch_links.len();
+            task = task.append_links(
+                task.describe_epoch(&epoch_links[0].link)?,
+                &links[..link_count],
+            );
+        }
+        Ok(task)
     }
 
-    /// Ignores the signatures, since any two of the owners may sign an epoch.
-    fn extends(&self, prefix: &Self) -> bool {
-        (prefix.0.last()).is_none_or(|last| self.0.iter().any(|link| link.epoch == last.epoch))
+    /// Returns the epoch that the genesis or recovery `link` begins after this task's, if it begins one.
+    fn describe_epoch(&self, link: &Link) -> Result<Option<Epoch>, EpochError> {
+        let boundary = link.find_boundary(self.id()).ok_or(EpochError::OtherTask)?;
+        let is_new_task = self.version() == Version::V3 && self.links().is_empty();
+        // A new task has no earlier outcome, and no epoch takes the rounds of its predecessor.
+        if boundary.first_round < self.parameters().first_round
+            || (is_new_task
+                && (boundary.gap_start, boundary.last_outcome_digest)
+                    != (RoundNumber::FIRST, Digest::default()))
+        {
+            return Err(EpochError::OutOfRange(self.epoch_number() + 1));
+        }
+        Ok((!is_new_task || !boundary.gap().is_empty()).then(|| Epoch {
+            digest: link.digest(),
+            gap_start: boundary.gap_start,
+            first_round: boundary.first_round,
+            last_outcome_digest: boundary.last_outcome_digest,
+            absent_indexes: link.proposal.absent_indexes().to_vec(),
+            kind: match link.proposal.kind {
+                LinkKind::Genesis(_) => EpochKind::Genesis,
+                _ => EpochKind::Recovery,
+            },
+        }))
     }
 }
 
 impl Trust {
-    /// Verifies `chain` from epoch 0, and returns this trust with the chain's last epoch as `task`.
+    /// Verifies `chain` from the trust file, and returns this trust with the chain's last epoch as `task`.
     ///
     /// The result may be older than `self`. A device calls [`Self::advance_to`] instead.
     pub fn with_epochs(&self, chain: &EpochChain) -> Result<Self, EpochError> {
+        if !chain.links().is_empty() {
+            let anchor = self.to_anchor().map_err(|_| EpochError::OtherTask)?;
+            return self.with_chain(&LinkChain::new(anchor).verify_replacement(chain.links())?);
+        }
+        let file_task = self.task.to_file_task();
         Ok(Self {
-            task: chain.verify_links(&self.task, &self.owner_keys)?,
+            task: legacy::verify_epochs(chain.legacy_epochs(), &file_task, &self.owner_keys)?,
+            ..self.clone()
+        })
+    }
+
+    /// Like [`Self::with_epochs`], for links that are already verified.
+    pub fn with_chain(&self, chain: &LinkChain) -> Result<Self, EpochError> {
+        if self.to_anchor().as_ref() != Ok(chain.anchor()) {
+            return Err(EpochError::OtherTask);
+        }
+        Ok(Self {
+            task: self.task.with_chain(chain)?,
             ..self.clone()
         })
     }
@@ -183,11 +290,15 @@ impl Trust {
     }
 }
 
-/// Why an epoch chain was rejected.
+/// Why a chain was rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum EpochError {
-    #[error("the chain has {0} epochs; the limit is {MAX_EPOCH_COUNT}")]
+    #[error(transparent)]
+    InvalidLink(#[from] ChainError),
+    #[error("the chain is not that of the trust file's task")]
+    OtherTask,
+    #[error("the chain has {0} epochs of an earlier release; the limit is {MAX_EPOCH_COUNT}")]
     TooLong(usize),
     #[error("epoch {0} does not follow the preceding epoch of the trust file's task")]
     BrokenLink(u64),
@@ -199,8 +310,20 @@ pub enum EpochError {
     OutOfRange(u64),
     #[error("epoch {0} changes a task parameter other than first_round")]
     ChangedParameters(u64),
-    #[error("the chain ends at epoch {offered}, but epoch {known} is already known")]
+    #[error("the chain has {offered} links, but {known} are already known")]
     Outdated { offered: u64, known: u64 },
-    #[error("the chain lacks an epoch that is already known, and has no higher recovery_count")]
+    #[error("the chain lacks a link that is already known, and has no higher recovery_count")]
     Forked,
+    #[error("the chain omits a roster change that is already known")]
+    OmitsRosterChange,
+}
+
+impl EpochError {
+    /// Whether the chain is authentic, but may not replace the known one.
+    pub fn is_superseded(&self) -> bool {
+        matches!(
+            self,
+            Self::Outdated { .. } | Self::Forked | Self::OmitsRosterChange
+        )
+    }
 }

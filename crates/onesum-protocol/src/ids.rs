@@ -1,4 +1,4 @@
-//! Identifiers of rounds and devices.
+//! Identifiers of tasks, rounds and devices.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -7,6 +7,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Digest;
 use crate::codec::define_byte_string;
 
 /// A round's position in its task. Rounds count from 1, and only an epoch skips any.
@@ -67,3 +68,27 @@ define_byte_string!(
     DeviceId,
     16
 );
+
+/// A task's permanent identifier. That of a deployment's first task is the deployment's id.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct TaskId(pub Digest);
+
+impl TaskId {
+    /// Computes the id of a task that is created after `created_task_count` others, under
+    /// `link_digest`. For a task of the genesis, `link_digest` is the deployment id.
+    pub fn compute(spec_digest: Digest, created_task_count: u64, link_digest: Digest) -> Self {
+        let origin = (spec_digest, created_task_count, link_digest);
+        Self(match created_task_count {
+            0 => link_digest,
+            _ => Digest::hash_in_context("onesum v3 task id", &origin),
+        })
+    }
+}
+
+impl fmt::Display for TaskId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

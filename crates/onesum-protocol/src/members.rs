@@ -1,12 +1,15 @@
-//! A round's members in ledger order. No device appears twice.
+//! A round's members, in the order of its certified batches. No device appears twice.
 
 use std::collections::{HashMap, hash_map};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::codec::{decode_or_convert, encode, read_field};
 use crate::merkle::compute_path_root;
-use crate::{DeviceId, Digest, Document, Entry, Hashable, MerkleTree};
+use crate::{
+    DecodeError, DeviceId, Digest, Document, Entry, Hashable, MerkleFrontier, MerkleTree, legacy,
+};
 
 /// The short name of a member list, which votes sign.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -17,17 +20,40 @@ pub struct MemberSet {
     pub root: Digest,
 }
 
+impl MemberSet {
+    /// Names the list of `entries`.
+    pub fn from_entries<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut frontier = MerkleFrontier::default();
+        entries
+            .into_iter()
+            .for_each(|entry| frontier.push(entry.digest()));
+        frontier.to_set()
+    }
+}
+
 /// An append-only list of entries, indexed by device. Entries are not validated here.
 #[derive(Clone, Debug, Default)]
 pub struct MemberList {
     entries: Vec<Entry>,
     indexes: HashMap<DeviceId, u32>,
     tree: MerkleTree,
+    /// Whether it is the list of a round of version 1 or 2, which has another encoding.
+    is_legacy: bool,
 }
 
 impl Document for MemberList {
     const NAME: &'static str = "member list";
     const MAGIC: [u8; 4] = *b"1SML";
+    const VERSION: u8 = 2;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let version = if self.is_legacy { 1 } else { Self::VERSION };
+        encode(&(Self::MAGIC, version, self))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_or_convert(bytes, |LegacyList(list)| list)
+    }
 }
 
 impl MemberList {
@@ -38,6 +64,7 @@ impl MemberList {
             return Err(DuplicateDevice(entry.device_id()));
         };
         slot.insert(index);
+        self.is_legacy |= entry.is_legacy();
         self.tree.push(entry.digest());
         self.entries.push(entry);
         Ok(())
@@ -97,13 +124,32 @@ impl BorshSerialize for MemberList {
 
 impl BorshDeserialize for MemberList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut list = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            list.push(Entry::deserialize_reader(reader)?)
-                .map_err(io::Error::other)?;
-        }
-        Ok(list)
+        read_list(reader, |entry: Entry| entry)
     }
+}
+
+struct LegacyList(MemberList);
+
+impl BorshDeserialize for LegacyList {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let list = read_list(reader, |legacy::Entry(entry)| entry)?;
+        Ok(Self(MemberList {
+            is_legacy: true,
+            ..list
+        }))
+    }
+}
+
+fn read_list<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+    convert: impl Fn(T) -> Entry,
+) -> io::Result<MemberList> {
+    let mut list = MemberList::default();
+    for _ in 0..read_field::<u32>(reader)? {
+        list.push(convert(read_field(reader)?))
+            .map_err(io::Error::other)?;
+    }
+    Ok(list)
 }
 
 /// A device occurred twice in a member list.
@@ -125,6 +171,19 @@ pub struct InclusionProof {
 impl Document for InclusionProof {
     const NAME: &'static str = "inclusion proof";
     const MAGIC: [u8; 4] = *b"1SIP";
+    const VERSION: u8 = 2;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        encode(&(Self::MAGIC, self.entry.get_document_version(), self))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_or_convert(bytes, |(index, legacy::Entry(entry), path)| Self {
+            index,
+            entry,
+            path,
+        })
+    }
 }
 
 impl InclusionProof {

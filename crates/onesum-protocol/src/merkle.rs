@@ -3,7 +3,7 @@
 //! A tree of `n` leaves is one perfect subtree for each set bit of `n`, joined from the right.
 //! Leaves and inner nodes are hashed in different contexts. The empty tree's root is zero.
 
-use crate::Digest;
+use crate::{Digest, MemberSet};
 
 const NODE_CONTEXT: &str = "onesum v1 merkle node";
 
@@ -25,6 +25,14 @@ impl MerkleFrontier {
             .rfold(leaf, |right, left| hash_node(left, right));
         self.peaks.push(peak);
         self.leaf_count += 1;
+    }
+
+    /// Names the leaves so far.
+    pub fn to_set(&self) -> MemberSet {
+        MemberSet {
+            count: self.leaf_count as u32,
+            root: self.compute_root(),
+        }
     }
 
     /// Computes the root.

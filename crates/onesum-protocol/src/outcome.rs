@@ -4,10 +4,10 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::codec::{decode_versioned, encode, hash_versioned, is_fully_encoded};
+use crate::codec::{decode_versioned, encode, hash_versioned, is_fully_encoded, read_field};
 use crate::{
     Certificate, DecodeError, Descriptor, Digest, Document, Hashable, MemberSet, ModelDigest,
-    Release, Round, RoundNumber, Statement, Task, Version, v1,
+    Release, Round, RoundNumber, Statement, Task, Version, legacy,
 };
 
 /// How a round ended. Each outcome names the previous one, so outcomes form a single chain.
@@ -17,8 +17,8 @@ pub struct Outcome {
     pub version: Version,
     /// The round's descriptor.
     pub descriptor: Descriptor,
-    /// The digest of the previous round's outcome. It is zero in round 1, and the epoch's digest in
-    /// the first round of a later epoch.
+    /// The digest of the last known outcome, which is the previous round's unless a gap precedes this
+    /// round. It is zero if there is none. In version 2, an epoch's first outcome has the epoch's digest.
     pub previous_digest: Digest,
     /// The receipted members.
     pub members: MemberSet,
@@ -42,21 +42,16 @@ impl Outcome {
             || is_unlinked(other, self)
     }
 
-    /// Builds an outcome with the version and the model of `round`. A version 1 abort cannot name
-    /// a release, so its `released` is dropped.
+    /// Builds an outcome with the version and the model of `round`.
     pub fn new(
         round: &Round,
         previous_digest: Digest,
         members: MemberSet,
         list_digest: Digest,
-        mut verdict: Verdict,
+        verdict: Verdict,
     ) -> Self {
-        let version = round.task().version();
-        if let (Version::V1, Verdict::Aborted { released, .. }) = (version, &mut verdict) {
-            *released = None;
-        }
         Self {
-            version,
+            version: round.task().version(),
             descriptor: *round.descriptor(),
             previous_digest,
             members,
@@ -71,17 +66,23 @@ impl Outcome {
         self.descriptor.round
     }
 
-    /// The release that a published outcome must match.
+    /// The release that a published outcome of version 3 must match.
     pub fn to_release(&self) -> Option<Release> {
         let Verdict::Published {
-            commitment_sum,
-            binding,
+            binding: SumBinding::V3 {
+                row_sums_digest, ..
+            },
             ..
         } = self.verdict
         else {
             return None;
         };
-        Some(self.build_release(commitment_sum, binding))
+        Some(Release {
+            descriptor: self.descriptor,
+            members: self.members,
+            model_digest: self.model_digest,
+            row_sums_digest,
+        })
     }
 
     /// Whether a replica may vote for this outcome, given the round's decided `release`.
@@ -89,40 +90,22 @@ impl Outcome {
     /// `None` must mean that no release can be decided any more.
     pub fn is_consistent_with(&self, release: Option<&Release>) -> bool {
         let Verdict::Aborted { reason, released } = self.verdict else {
-            return self.to_release().as_ref() == release;
+            return release.is_some() && self.to_release().as_ref() == release;
         };
         let decided = release.map(|release| release.members);
-        reason.permits_release(self.members, decided)
-            && (self.version == Version::V1 || released == decided)
-    }
-
-    pub(crate) fn build_release(&self, commitment_sum: [u8; 32], binding: SumBinding) -> Release {
-        let (key_digest, masked_sum_digest) = match binding {
-            SumBinding::V1 { blinding_sum } => {
-                (v1::hash_blinding_sum(&blinding_sum), Digest::default())
-            }
-            SumBinding::V2 {
-                key_digest,
-                masked_sum_digest,
-            } => (key_digest, masked_sum_digest),
-        };
-        Release {
-            version: self.version,
-            descriptor: self.descriptor,
-            members: self.members,
-            commitment_sum,
-            key_digest,
-            masked_sum_digest,
-            model_digest: self.model_digest,
-        }
+        reason.permits_release(self.members, decided) && released == decided
     }
 }
 
 impl BorshSerialize for Outcome {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.version, self.descriptor, self.previous_digest).serialize(writer)?;
-        (self.members, self.list_digest).serialize(writer)?;
-        if self.version == Version::V2 {
+        self.version.serialize(writer)?;
+        match self.version {
+            Version::V3 => self.descriptor.serialize(writer)?,
+            _ => legacy::Descriptor(self.descriptor).serialize(writer)?,
+        }
+        (self.previous_digest, self.members, self.list_digest).serialize(writer)?;
+        if self.version != Version::V1 {
             self.model_digest.serialize(writer)?;
         }
         self.verdict.write_fields(self.version, writer)
@@ -134,13 +117,16 @@ impl BorshDeserialize for Outcome {
         let version = read_field(reader)?;
         Ok(Self {
             version,
-            descriptor: read_field(reader)?,
+            descriptor: match version {
+                Version::V3 => read_field(reader)?,
+                _ => read_field::<legacy::Descriptor>(reader)?.0,
+            },
             previous_digest: read_field(reader)?,
             members: read_field(reader)?,
             list_digest: read_field(reader)?,
             model_digest: match version {
                 Version::V1 => ModelDigest::NONE,
-                Version::V2 => read_field(reader)?,
+                Version::V2 | Version::V3 => read_field(reader)?,
             },
             verdict: Verdict::read_fields(version, reader)?,
         })
@@ -148,19 +134,26 @@ impl BorshDeserialize for Outcome {
 }
 
 impl Hashable for Outcome {
-    const CONTEXT: &'static str = "onesum v2 outcome";
+    const CONTEXT: &'static str = "onesum v3 outcome";
 
     fn digest(&self) -> Digest {
         match self.version {
             Version::V1 => hash_versioned("onesum v1 outcome", self),
-            Version::V2 => hash_versioned(Self::CONTEXT, self),
+            Version::V2 => hash_versioned("onesum v2 outcome", self),
+            Version::V3 => hash_versioned(Self::CONTEXT, self),
         }
     }
 }
 
 impl Statement for Outcome {
-    fn task_digest(&self) -> Digest {
-        self.descriptor.task_digest
+    const ENDS_ROUND: bool = true;
+
+    fn descriptor(&self) -> &Descriptor {
+        &self.descriptor
+    }
+
+    fn is_legacy(&self) -> bool {
+        self.version != Version::V3
     }
 
     fn belongs_to(&self, task: &Task) -> bool {
@@ -173,7 +166,7 @@ impl Statement for Outcome {
 impl Document for Certificate<Outcome> {
     const NAME: &'static str = "outcome certificate";
     const MAGIC: [u8; 4] = *b"1SOC";
-    const VERSION: u8 = Version::V2 as u8;
+    const VERSION: u8 = Version::V3 as u8;
 
     fn to_bytes(&self) -> Vec<u8> {
         encode(&(Self::MAGIC, self))
@@ -189,9 +182,7 @@ impl Document for Certificate<Outcome> {
 pub enum Verdict {
     /// The sum is public.
     Published {
-        /// The sum of the members' commitments.
-        commitment_sum: [u8; 32],
-        /// What else the release fixed.
+        /// What the sum must open.
         binding: SumBinding,
         /// The plain BLAKE3 digest of the result file.
         sum_digest: Digest,
@@ -217,6 +208,14 @@ impl Verdict {
         }
     }
 
+    /// The plain BLAKE3 digest of the result file, if the sum is published.
+    pub fn sum_digest(&self) -> Option<Digest> {
+        match *self {
+            Self::Published { sum_digest, .. } => Some(sum_digest),
+            Self::Aborted { .. } => None,
+        }
+    }
+
     /// The set that an aborted round released, if it names one.
     pub fn released_set(&self) -> Option<MemberSet> {
         match *self {
@@ -228,23 +227,38 @@ impl Verdict {
     fn write_fields(self, version: Version, writer: &mut impl io::Write) -> io::Result<()> {
         match self {
             Self::Published {
-                commitment_sum,
                 binding,
                 sum_digest,
             } => {
-                (Self::PUBLISHED_TAG, commitment_sum).serialize(writer)?;
+                Self::PUBLISHED_TAG.serialize(writer)?;
                 match binding {
-                    SumBinding::V1 { blinding_sum } => blinding_sum.serialize(writer)?,
+                    SumBinding::V1 {
+                        commitment_sum,
+                        blinding_sum,
+                    } => {
+                        (commitment_sum, blinding_sum).serialize(writer)?;
+                    }
                     SumBinding::V2 {
+                        commitment_sum,
                         key_digest,
                         masked_sum_digest,
-                    } => (key_digest, masked_sum_digest).serialize(writer)?,
+                    } => {
+                        (commitment_sum, key_digest, masked_sum_digest).serialize(writer)?;
+                    }
+                    SumBinding::V3 {
+                        row_sums_digest,
+                        rows_digest,
+                    } => {
+                        (row_sums_digest, rows_digest).serialize(writer)?;
+                    }
                 }
                 sum_digest.serialize(writer)
             }
             Self::Aborted { reason, released } => match version {
                 Version::V1 => (Self::ABORTED_TAG, reason).serialize(writer),
-                Version::V2 => (Self::ABORTED_TAG, reason, released).serialize(writer),
+                Version::V2 | Version::V3 => {
+                    (Self::ABORTED_TAG, reason, released).serialize(writer)
+                }
             },
         }
     }
@@ -252,14 +266,19 @@ impl Verdict {
     fn read_fields(version: Version, reader: &mut impl io::Read) -> io::Result<Self> {
         match read_field(reader)? {
             Self::PUBLISHED_TAG => Ok(Self::Published {
-                commitment_sum: read_field(reader)?,
                 binding: match version {
                     Version::V1 => SumBinding::V1 {
+                        commitment_sum: read_field(reader)?,
                         blinding_sum: read_field(reader)?,
                     },
                     Version::V2 => SumBinding::V2 {
+                        commitment_sum: read_field(reader)?,
                         key_digest: read_field(reader)?,
                         masked_sum_digest: read_field(reader)?,
+                    },
+                    Version::V3 => SumBinding::V3 {
+                        row_sums_digest: read_field(reader)?,
+                        rows_digest: read_field(reader)?,
                     },
                 },
                 sum_digest: read_field(reader)?,
@@ -268,7 +287,7 @@ impl Verdict {
                 reason: read_field(reader)?,
                 released: match version {
                     Version::V1 => None,
-                    Version::V2 => read_field(reader)?,
+                    Version::V2 | Version::V3 => read_field(reader)?,
                 },
             }),
             tag => Err(io::Error::other(format!(
@@ -278,25 +297,43 @@ impl Verdict {
     }
 }
 
-fn read_field<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
-    T::deserialize_reader(reader)
-}
-
-/// The certified values that fix a sum even if one member cancels the others' commitments.
+/// The certified values that fix a sum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SumBinding {
     /// In a version 1 outcome.
     V1 {
+        /// The sum of the members' commitments.
+        commitment_sum: [u8; 32],
         /// The sum of the members' blindings.
         blinding_sum: [u8; 32],
     },
     /// In a version 2 outcome.
     V2 {
-        /// See [`Release::key_digest`].
+        /// The sum of the members' commitments.
+        commitment_sum: [u8; 32],
+        /// The digest of the sum of their keys.
         key_digest: Digest,
-        /// See [`Release::masked_sum_digest`].
+        /// The digest of the sum of their uploads.
         masked_sum_digest: Digest,
     },
+    /// In a version 3 outcome.
+    V3 {
+        /// See [`Release::row_sums_digest`].
+        row_sums_digest: Digest,
+        /// Covers each row's size and digest. The replicas sign it unchecked, which makes a wrong row provable.
+        rows_digest: Digest,
+    },
+}
+
+impl SumBinding {
+    pub(crate) fn get_commitment_sum(self) -> Option<[u8; 32]> {
+        match self {
+            Self::V1 { commitment_sum, .. } | Self::V2 { commitment_sum, .. } => {
+                Some(commitment_sum)
+            }
+            Self::V3 { .. } => None,
+        }
+    }
 }
 
 /// Why a round has no sum. A timeout is never a reason.
@@ -315,7 +352,7 @@ pub enum SumBinding {
 pub enum AbortReason {
     /// Fewer than the task's `min_member_count` devices joined.
     TooFewMembers,
-    /// The unmasked sum failed verification. In version 2, that takes a faulty server.
+    /// The unmasked sum failed verification. From version 2 on, that takes a faulty server.
     CommitmentMismatch,
     /// The round's checkpoints or ledger records were lost for good.
     StorageLost,

@@ -1,168 +1,79 @@
 //! What a device learns about a round before it derives any secret.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_crypto::RoundParameters;
 
 use crate::{
-    Certificate, CertificateError, DeviceId, Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, Hashable,
-    ModelDigest, PublicKey, QUORUM_SIZE, RoundNumber, SELECT_ALL_PPM, SignatureError, Signed,
-    Statement, Task, Trust, Version,
+    DeviceId, Digest, Hashable, ModelDigest, ReplicaSet, RoundNumber, RoundPublicKey,
+    SELECT_ALL_PPM, Statement, Task, TaskId, Version, legacy,
 };
 
 const SELECTION_CONTEXT: &str = "onesum v1 selection";
 
-/// A round's public parameters. Every replica derives the same descriptor from the ratchet.
+/// What is fixed about a round. It names no key, so it survives every change of replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Descriptor {
-    /// The task.
+    /// The [`Task::digest`] of the round's task.
     pub task_digest: Digest,
     /// The round.
     pub round: RoundNumber,
-    /// The X25519 key to which members encapsulate.
-    pub round_public_key: [u8; 32],
+    /// The [`Task::spec_digest`]. In versions 1 and 2, the round's X25519 key.
+    pub spec_digest: Digest,
     /// The seed of the public cohort selection.
     pub selection_seed: [u8; 32],
+    /// The number of replicas when the round was described. A higher index must get no seed.
+    /// It is 0 in versions 1 and 2.
+    pub seed_count: u8,
+}
+
+impl Descriptor {
+    /// The task of a version 3 round.
+    pub fn task_id(&self) -> TaskId {
+        TaskId(self.task_digest)
+    }
+
+    /// Whether the round is of version 1 or 2.
+    pub fn is_legacy(&self) -> bool {
+        self.seed_count == 0
+    }
 }
 
 impl Hashable for Descriptor {
-    const CONTEXT: &'static str = "onesum v1 descriptor";
+    const CONTEXT: &'static str = "onesum v3 descriptor";
+
+    fn digest(&self) -> Digest {
+        match self.is_legacy() {
+            true => Digest::hash_in_context("onesum v1 descriptor", &legacy::Descriptor(*self)),
+            false => Digest::hash_in_context(Self::CONTEXT, self),
+        }
+    }
 }
 
 impl Statement for Descriptor {
-    fn task_digest(&self) -> Digest {
-        self.task_digest
+    const ENDS_ROUND: bool = false;
+
+    fn descriptor(&self) -> &Descriptor {
+        self
+    }
+
+    fn is_legacy(&self) -> bool {
+        Self::is_legacy(self)
     }
 
     fn belongs_to(&self, task: &Task) -> bool {
-        self.task_digest == task.for_round(self.round).digest()
+        let task = task.for_round(self.round);
+        self.task_digest == task.digest()
+            && match task.version() {
+                Version::V1 | Version::V2 => self.is_legacy(),
+                Version::V3 => {
+                    self.spec_digest == task.spec_digest()
+                        && ReplicaSet::from_count(self.seed_count.into())
+                            .is_ok_and(|replica_set| replica_set <= task.replica_set())
+                }
+            }
     }
-}
-
-/// What a platform attests about an enclave replica that it started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EnclaveIdentity {
-    /// The task.
-    pub task_digest: Digest,
-    /// The replica's index in the task's `voting_keys`.
-    pub replica_index: u8,
-    /// The BLAKE3 digest of the enclave binary.
-    pub measurement: Digest,
-    /// The memory limit that the kernel enforces.
-    pub memory_cap_bytes: u64,
-    /// The key that signs the replica's votes.
-    pub voting_key: PublicKey,
-    /// The X25519 key to which other replicas encrypt the ratchet.
-    pub transfer_key: [u8; 32],
-}
-
-impl Hashable for EnclaveIdentity {
-    const CONTEXT: &'static str = "onesum v1 enclave identity";
-}
-
-impl Signed<EnclaveIdentity> {
-    /// Returns the identity if the pinned platform started a pinned binary as `replica_index`.
-    pub fn verify_identity(
-        &self,
-        trust: &Trust,
-        replica_index: u8,
-    ) -> Result<&EnclaveIdentity, AnnouncementError> {
-        self.verify_in_round(trust, replica_index, trust.task.parameters().first_round)
-    }
-
-    /// A platform attests a process, which can outlive an epoch. So an identity names the trust
-    /// file's task, or the round's if that is the version 1 task.
-    fn verify_in_round(
-        &self,
-        trust: &Trust,
-        replica_index: u8,
-        round: RoundNumber,
-    ) -> Result<&EnclaveIdentity, AnnouncementError> {
-        let task = trust.task.for_round(round);
-        let task_digests = [trust.task.root().digest(), task.root().digest()];
-        let index = usize::from(replica_index);
-        let platform_keys = trust.platform_keys.get(index..=index).unwrap_or_default();
-        let identity =
-            self.verify(platform_keys)
-                .map_err(|source| AnnouncementError::InvalidIdentity {
-                    replica_index,
-                    source,
-                })?;
-        if !task_digests.contains(&identity.task_digest)
-            || identity.replica_index != replica_index
-            || task.parameters().voting_keys.get(index) != Some(&identity.voting_key)
-        {
-            return Err(AnnouncementError::ForeignIdentity { replica_index });
-        }
-        if !trust.measurements.contains(&identity.measurement) {
-            return Err(AnnouncementError::UnknownMeasurement {
-                replica_index,
-                measurement: identity.measurement,
-            });
-        }
-        if identity.memory_cap_bytes > ENCLAVE_MEMORY_CAP_BYTES {
-            return Err(AnnouncementError::MemoryCapTooLarge {
-                replica_index,
-                cap_bytes: identity.memory_cap_bytes,
-            });
-        }
-        Ok(identity)
-    }
-}
-
-/// A certified descriptor with the attested identity of each voter.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Announcement {
-    /// The descriptor and its votes.
-    pub certificate: Certificate<Descriptor>,
-    /// The voters' identities, in the order of the votes.
-    pub identities: [Signed<EnclaveIdentity>; QUORUM_SIZE],
-}
-
-impl Document for Announcement {
-    const NAME: &'static str = "round announcement";
-    const MAGIC: [u8; 4] = *b"1SAN";
-}
-
-impl Announcement {
-    /// Checks the votes and the voters' identities against `trust`.
-    pub fn verify(&self, trust: &Trust) -> Result<Round, AnnouncementError> {
-        let descriptor = self.certificate.verify(&trust.task)?;
-        for (vote, identity) in self.certificate.votes.iter().zip(&self.identities) {
-            identity.verify_in_round(trust, vote.replica_index, descriptor.round)?;
-        }
-        Ok(Round::from_trusted_descriptor(
-            trust.task.clone(),
-            *descriptor,
-        ))
-    }
-}
-
-/// Why an announcement or an enclave identity was rejected.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum AnnouncementError {
-    #[error("the round's descriptor is not certified: {0}")]
-    Certificate(#[from] CertificateError),
-    #[error("the identity of enclave replica {replica_index} is not attested: {source}")]
-    InvalidIdentity {
-        replica_index: u8,
-        source: SignatureError,
-    },
-    #[error(
-        "the identity given for enclave replica {replica_index} belongs to another replica or task"
-    )]
-    ForeignIdentity { replica_index: u8 },
-    #[error(
-        "enclave replica {replica_index} runs the binary {measurement}, which is not in the trust file's measurements"
-    )]
-    UnknownMeasurement {
-        replica_index: u8,
-        measurement: Digest,
-    },
-    #[error(
-        "enclave replica {replica_index} has a memory cap of {cap_bytes} bytes; the limit is {ENCLAVE_MEMORY_CAP_BYTES}"
-    )]
-    MemoryCapTooLarge { replica_index: u8, cap_bytes: u64 },
 }
 
 /// A round whose descriptor is known to come from the enclave.
@@ -172,17 +83,19 @@ pub struct Round {
     descriptor: Descriptor,
     descriptor_digest: Digest,
     model_digest: ModelDigest,
+    round_keys: Arc<[Option<RoundPublicKey>]>,
 }
 
 impl Round {
     /// Wraps a descriptor that the caller derived itself or took from a verified certificate.
-    /// Devices use [`Announcement::verify`].
+    /// Devices use [`Announcement::verify`](crate::Announcement::verify).
     pub fn from_trusted_descriptor(task: Task, descriptor: Descriptor) -> Self {
         Self {
             task: task.for_round(descriptor.round).clone(),
             descriptor,
             descriptor_digest: descriptor.digest(),
             model_digest: ModelDigest::NONE,
+            round_keys: Arc::default(),
         }
     }
 
@@ -193,7 +106,7 @@ impl Round {
     pub fn with_model(self, model_digest: ModelDigest) -> Self {
         match self.task.version() {
             Version::V1 => self,
-            Version::V2 => Self {
+            Version::V2 | Version::V3 => Self {
                 model_digest,
                 ..self
             },
@@ -205,9 +118,47 @@ impl Round {
         self.model_digest
     }
 
-    /// Derives the parameters of the round's batches and sums. They do not depend on the model.
+    /// Sets the verified keys to which a submission is sealed, by replica index.
+    #[must_use]
+    pub fn with_round_keys(self, round_keys: Vec<Option<RoundPublicKey>>) -> Self {
+        Self {
+            round_keys: round_keys.into(),
+            ..self
+        }
+    }
+
+    /// The keys to which a submission is sealed. Only a round from an announcement has any.
+    pub fn round_keys(&self) -> &[Option<RoundPublicKey>] {
+        &self.round_keys
+    }
+
+    /// Derives the parameters of a version 3 round's uploads and sums. They depend on the model.
     pub fn to_parameters(&self) -> RoundParameters {
-        RoundParameters::new(self.task.layout(), &self.descriptor_digest.0)
+        (self.task).derive_parameters(
+            self.seed_count(),
+            &self.descriptor_digest.0,
+            &self.model_digest.0,
+        )
+    }
+
+    /// The number of seeds in an upload.
+    pub fn seed_count(&self) -> u8 {
+        self.descriptor.seed_count
+    }
+
+    /// The number of replicas below [`Self::seed_count`] that must check an upload's seeds.
+    pub fn quorum_size(&self) -> usize {
+        ReplicaSet::from_valid_count(self.seed_count().into()).quorum_size()
+    }
+
+    /// The size of an upload in bytes: its envelope slots, its proof and its body.
+    pub fn upload_size(&self) -> usize {
+        self.to_parameters().upload_size()
+    }
+
+    /// The size of an upload's envelope slots and proof.
+    pub fn body_offset(&self) -> usize {
+        self.upload_size() - self.task.layout().body_size()
     }
 
     /// The task that the round belongs to: see [`Task::for_round`].

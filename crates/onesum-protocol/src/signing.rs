@@ -216,15 +216,8 @@ impl SignatureClaim {
     }
 }
 
-/// The little-endian encoding of 2^255 - 20.
-pub(crate) const FIELD_MINUS_ONE: [u8; 32] = {
-    let mut encoding = [0xff; 32];
-    (encoding[0], encoding[31]) = (0xec, 0x7f);
-    encoding
-};
-
 /// Whether the low 255 bits of a little-endian field element are below 2^255 - 19.
-pub(crate) fn is_reduced(encoding: &[u8; 32]) -> bool {
+fn is_reduced(encoding: &[u8; 32]) -> bool {
     let [lowest, middle @ .., highest] = encoding;
     *lowest < 0xed || middle.iter().any(|&byte| byte != 0xff) || highest & 0x7f != 0x7f
 }

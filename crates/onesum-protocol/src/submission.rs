@@ -1,15 +1,16 @@
-//! A device's whole computation for a round: clip, encapsulate, mask, prove and sign.
+//! A device's whole computation for a round: clip, commit, seal, mask, prove and sign.
 
-use hpke::rand_core::CryptoRng;
+use std::num::NonZeroUsize;
+
 use onesum_crypto::{
-    ClippedUpdate, Restart, RoundParameters, Seed, UpdateError, UploadClaim, prepare_upload,
+    CommitmentTable, CommittedUpdate, Proof, SeedError, UpdateError, UploadAttempt, check_norm,
+    clip_update,
 };
+use rand::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::encapsulation::{build_upload_id, encapsulate_seed};
 use crate::{
-    Device, Digest, EncapsulationError, Entry, MigrationRequired, Round, RoundNumber, Update,
-    Version,
+    Device, Digest, Entry, MigrationRequired, Round, RoundNumber, Task, Update, ValueType,
 };
 
 /// What a device uploads. Neither `entry` nor `body` reveals anything about the update.
@@ -17,7 +18,7 @@ use crate::{
 pub struct Submission {
     /// The signed entry.
     pub entry: Entry,
-    /// The masked update with its proof.
+    /// The upload: the envelope slots, the proof and the masked update.
     pub body: Vec<u8>,
     /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
     pub is_clipped: bool,
@@ -33,73 +34,167 @@ pub fn prepare_submission(
     update: &(impl Update + ?Sized),
     rng: &mut impl CryptoRng,
 ) -> Result<Submission, SubmissionError> {
+    prepare_submission_with_threads(round, device, update, rng, NonZeroUsize::MIN)
+}
+
+/// [`prepare_submission`], with up to `thread_count` threads for the row commitments.
+pub fn prepare_submission_with_threads(
+    round: &Round,
+    device: &Device,
+    update: &(impl Update + ?Sized),
+    rng: &mut impl CryptoRng,
+    thread_count: NonZeroUsize,
+) -> Result<Submission, SubmissionError> {
     let mut randomness = Zeroizing::new([0; 32]);
     rng.fill_bytes(randomness.as_mut());
-    allocate_submission(round, |body| {
-        write_submission(round, device, update, &randomness, body, prepare_upload)
-    })
+    prepare_with(
+        round,
+        device,
+        update,
+        &randomness,
+        thread_count,
+        write_upload,
+    )
 }
 
-/// Runs [`write_submission`], through `write`, on a new body.
-pub(crate) fn allocate_submission(
-    round: &Round,
-    write: impl FnOnce(&mut [u8]) -> Result<(Entry, bool), SubmissionError>,
-) -> Result<Submission, SubmissionError> {
-    let mut body = vec![0; round.task().layout().upload_size()];
-    let (entry, is_clipped) = write(&mut body)?;
-    Ok(Submission {
-        entry,
-        body,
-        is_clipped,
-    })
+/// Returns the error or the `is_clipped` of a submission of `update`, without preparing one.
+pub fn check_update(task: &Task, update: &(impl Update + ?Sized)) -> Result<bool, UpdateError> {
+    let (values, scalars) = split_update(task, update.as_values())?;
+    if let ValueType::Floats { scalar_bound, .. } | ValueType::NoisyFloats { scalar_bound, .. } =
+        task.parameters().value_type
+        && check_norm(scalars, &[], scalar_bound)?
+    {
+        return Err(UpdateError::RunNorm {
+            run_bound: scalar_bound,
+        });
+    }
+    let is_clipped = match task.parameters().norm_bound {
+        Some(norm_bound) => check_norm(values, update.exact_ranges(), norm_bound)?,
+        None => false,
+    };
+    Ok(is_clipped | update.is_clipped())
 }
 
-/// Overwrites `body`, with `write_body` as each attempt's [`prepare_upload`]. Returns the entry, and
-/// whether the update was clipped.
-pub(crate) fn write_submission(
+/// Clips and commits `update`, and has `write` fill the upload.
+pub(crate) fn prepare_with(
     round: &Round,
     device: &Device,
     update: &(impl Update + ?Sized),
     randomness: &[u8; 32],
-    body: &mut [u8],
-    write_body: impl Fn(
-        &RoundParameters,
-        &[u8],
-        Seed,
-        &ClippedUpdate,
+    thread_count: NonZeroUsize,
+    write: impl FnOnce(
+        &Round,
+        &Device,
+        &CommittedUpdate,
+        &[u8; 32],
         &mut [u8],
-    ) -> Result<UploadClaim, Restart>,
-) -> Result<(Entry, bool), SubmissionError> {
-    if round.task().version() == Version::V1 {
+    ) -> Result<Entry, SeedError>,
+) -> Result<Submission, SubmissionError> {
+    if round.descriptor().is_legacy() {
         return Err(MigrationRequired.into());
     }
     if !round.is_selected(device.id()) {
         return Err(SubmissionError::NotSelected(round.number()));
     }
-    let layout = round.task().layout();
-    let randomness = hedge_randomness(round, device, randomness);
-    let (values, exact_ranges) = (update.as_values(), update.exact_ranges());
-    let clipped = ClippedUpdate::new(layout, values, exact_ranges, &randomness)?;
-    let parameters = round.to_parameters();
+    let (task, randomness) = (round.task(), hedge_randomness(round, device, randomness));
+    let (values, scalars) = split_update(task, update.as_values())?;
+    let (mut copy, mut is_clipped) = (None, update.is_clipped());
+    if let Some(norm_bound) = task.parameters().norm_bound {
+        let copy = copy.insert(Zeroizing::new(values.to_vec()));
+        is_clipped |= clip_update(copy, update.exact_ranges(), norm_bound, &randomness)?;
+    } else if task.parameters().value_type != ValueType::Integers {
+        (task.layout()).clip_runs(copy.insert(Zeroizing::new(values.to_vec())), &randomness);
+    }
+    let values = copy.as_deref().map_or(values, Vec::as_slice);
+    let table = CommitmentTable::get_shared(task.layout());
+    let committed =
+        CommittedUpdate::with_threads(&table, values, scalars, &randomness, thread_count)?;
+    let mut body = vec![0; round.upload_size()];
+    Ok(Submission {
+        entry: write(round, device, &committed, &randomness, &mut body)?,
+        body,
+        is_clipped,
+    })
+}
+
+/// Checks the length and the range of `update`, and returns its values and its scalars.
+fn split_update<'a>(task: &Task, update: &'a [i32]) -> Result<(&'a [i32], &'a [i32]), UpdateError> {
+    let (expected, actual) = (task.parameters().dimension as usize, update.len());
+    if actual != expected {
+        return Err(UpdateError::Length { expected, actual });
+    }
+    let (values, scalars) = update.split_at(task.layout().dimension());
+    // Floats fit their range only after `clip_runs`.
+    if task.parameters().value_type == ValueType::Integers {
+        task.layout().check_update(values)?;
+    }
+    Ok((values, scalars))
+}
+
+fn write_upload(
+    round: &Round,
+    device: &Device,
+    update: &CommittedUpdate,
+    randomness: &[u8; 32],
+    upload: &mut [u8],
+) -> Result<Entry, SeedError> {
+    let (parameters, device_id) = (round.to_parameters(), device.id().0);
+    let (prefix, body) = upload.split_at_mut(round.body_offset());
     let mut attempt_index = 0;
     loop {
-        let ephemeral_ikm = clipped.derive_key_material(&randomness, attempt_index);
-        let (encapsulation, seed) = encapsulate_seed(round, device.id(), &ephemeral_ikm)?;
-        let id = build_upload_id(device.id(), &encapsulation);
-        if let Ok(claim) = write_body(&parameters, &id, seed, &clipped, body) {
-            let (commitment, body_digest) =
-                (claim.commitment.to_bytes(), Digest(claim.body_digest));
-            let entry = Entry::sign(round, device, encapsulation, commitment, body_digest);
-            return Ok((entry, clipped.is_clipped() | update.is_clipped()));
+        let attempt = UploadAttempt::new(
+            &parameters,
+            round.round_keys(),
+            &device_id,
+            update,
+            randomness,
+            attempt_index,
+        )?;
+        if let Ok(proof) = attempt.prepare_upload(body) {
+            return Ok(write_prefix(
+                round,
+                device,
+                attempt.envelopes(),
+                &proof,
+                prefix,
+            ));
         }
         attempt_index += 1;
     }
 }
 
+/// Overwrites `prefix` with the envelope slots and the proof, and signs their entry.
+pub(crate) fn write_prefix(
+    round: &Round,
+    device: &Device,
+    envelopes: &[Vec<u8>],
+    proof: &Proof,
+    prefix: &mut [u8],
+) -> Entry {
+    let proof_bytes = proof.to_bytes();
+    prefix.copy_from_slice(&[&encode_slots(round, envelopes)[..], &proof_bytes].concat());
+    let header_digest = Digest(proof.to_header().compute_digest());
+    Entry::sign(
+        round,
+        device,
+        header_digest,
+        Digest::hash_bytes(&proof_bytes),
+    )
+}
+
+pub(crate) fn encode_slots(round: &Round, envelopes: &[Vec<u8>]) -> Vec<u8> {
+    let slot_size = round.to_parameters().envelope_size();
+    let mut slots = vec![0; envelopes.len() * slot_size];
+    for (slot, envelope) in slots.chunks_mut(slot_size).zip(envelopes) {
+        slot[..envelope.len()].copy_from_slice(envelope);
+    }
+    slots
+}
+
 /// Mixes in the device key, so that a seed stays secret even if `randomness` is predictable.
 fn hedge_randomness(round: &Round, device: &Device, randomness: &[u8; 32]) -> Zeroizing<[u8; 32]> {
     let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(
-        "onesum v2 hedged randomness",
+        "onesum v3 hedged randomness",
     ));
     hasher
         .update(randomness)
@@ -120,5 +215,5 @@ pub enum SubmissionError {
     #[error(transparent)]
     Update(#[from] UpdateError),
     #[error(transparent)]
-    Encapsulation(#[from] EncapsulationError),
+    Seeds(#[from] SeedError),
 }

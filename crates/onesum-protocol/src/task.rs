@@ -1,170 +1,233 @@
-//! The task: the parameters and keys that stay fixed over the rounds of an epoch.
+//! A validated task, with its history: the epochs before it and the links of its chain.
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::{Layout, LayoutError};
+use onesum_crypto::{Layout, RoundParameters};
 use serde::{Deserialize, Serialize};
 
+use crate::legacy::{self, SignedEpoch};
 use crate::{
-    Digest, Epoch, EpochChain, Hashable, PublicKey, RoundNumber, SignedEpoch, Version, v1,
+    Digest, Epoch, EpochChain, EpochKind, Hashable, MIN_MEMBER_COUNT, PublicKey, ReplicaSet,
+    Roster, RoundNumber, SignedLink, TaskError, TaskId, TaskParameters, ValueType, Version, v1,
 };
 
-/// The fewest members whose sum is ever released. A task's `min_member_count` can only raise it.
-pub const MIN_MEMBER_COUNT: u32 = 1_000;
-
-/// The number of enclave replicas.
-pub const REPLICA_COUNT: usize = 4;
-
-/// Votes per decision. Two quorums share two replicas, so one rolled-back replica cannot cause
-/// two conflicting decisions.
-pub const QUORUM_SIZE: usize = 3;
-
-/// The largest memory cap that clients accept in an enclave identity.
-pub const ENCLAVE_MEMORY_CAP_BYTES: u64 = 64_000_000;
-
-/// A replica describes this many rounds after its last outcome, so uploads go on while it is down.
-pub const DESCRIPTOR_LOOKAHEAD: u64 = 8;
-
-/// The selection rate at which every enrolled device may join every round.
-pub const SELECT_ALL_PPM: u32 = 1_000_000;
-
-/// The parameters of a task. [`Task::new`] validates them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TaskParameters {
-    /// The number of values in an update.
-    pub dimension: u32,
-    /// The width of each signed value.
-    pub value_bits: u32,
-    /// The most members in one round.
-    pub max_clients: u32,
-    /// Devices selected for a round, per million.
-    pub selection_ppm: u32,
-    /// The digest of the model schema that gives the values their meaning, if the task has one.
-    pub schema_digest: Option<Digest>,
-    /// The key that signs device credentials.
-    pub enrolment_key: PublicKey,
-    /// The replicas' voting keys, by replica index.
-    pub voting_keys: [PublicKey; REPLICA_COUNT],
-    /// The fewest members whose sum is released: from [`MIN_MEMBER_COUNT`] to `max_clients`.
-    pub min_member_count: u32,
-    /// The Euclidean norm to which devices clip their updates, if any.
-    pub norm_bound: Option<u64>,
-    /// The first round of this task. Earlier ones belong to others: see [`Task::for_round`].
-    pub first_round: RoundNumber,
-}
-
-impl Hashable for TaskParameters {
-    const CONTEXT: &'static str = "onesum v2 task";
-}
-
-/// A validated task at one epoch, with those before it. It serializes as epoch 0.
+/// A task at one epoch, with those before it. Clones share their data. It serializes as the trust file's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "TaskTable", into = "TaskTable")]
-pub struct Task {
+pub struct Task(Arc<TaskData>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct TaskData {
     parameters: TaskParameters,
     layout: Layout,
+    id: TaskId,
     digest: Digest,
+    spec_digest: Digest,
     version: Version,
-    /// The link that begins this task, unless it is a trust file's.
-    link: Option<Arc<SignedEpoch>>,
-    /// The preceding epoch. Before epoch 0 comes the version 1 task, if `first_round` is above 1.
-    predecessor: Option<Arc<Self>>,
+    /// What began this epoch, unless it is a trust file's.
+    epoch: Option<Epoch>,
+    /// The verified chain, up to the last link of this epoch.
+    chain: EpochChain,
+    /// The preceding epoch. Before the trust file's comes the version 1 task, if `first_round` is above 1.
+    predecessor: Option<Task>,
 }
 
 impl Task {
-    /// Validates `parameters` as a version 2 task.
+    /// Validates `parameters` as a version 3 task that has no genesis yet.
     pub fn new(parameters: TaskParameters) -> Result<Self, TaskError> {
-        Self::with_version(parameters, Version::V2)
+        Self::with_version(parameters, Version::V3)
     }
 
     pub(crate) fn with_version(
         parameters: TaskParameters,
         version: Version,
     ) -> Result<Self, TaskError> {
-        let TaskParameters {
-            dimension,
-            value_bits,
-            max_clients,
-            selection_ppm,
-            min_member_count,
-            norm_bound,
-            first_round,
-            ..
-        } = parameters;
-        if max_clients < MIN_MEMBER_COUNT {
-            return Err(TaskError::MaxClientsBelowFloor(max_clients));
-        }
-        if !(MIN_MEMBER_COUNT..=max_clients).contains(&min_member_count) {
-            return Err(TaskError::MinMemberCountOutOfRange {
-                min_member_count,
-                max_clients,
-            });
-        }
-        if first_round < RoundNumber::FIRST {
-            return Err(TaskError::FirstRoundZero);
-        }
-        if !(1..=SELECT_ALL_PPM).contains(&selection_ppm) {
-            return Err(TaskError::SelectionRateOutOfRange(selection_ppm));
-        }
-        let mut keys = parameters.voting_keys.to_vec();
-        keys.push(parameters.enrolment_key);
-        for (index, key) in keys.iter().enumerate() {
-            if !key.is_strong() || keys[..index].contains(key) {
-                let field = match index {
-                    REPLICA_COUNT => "enrolment_key",
-                    _ => "voting_keys",
-                };
-                return Err(TaskError::UnusableKey { field, key: *key });
-            }
-        }
-        let layout = Layout::new(dimension as usize, value_bits, max_clients, norm_bound)?;
-        let predecessor = first_round.previous().map(|_| v1::build_task(&parameters));
-        Ok(Self {
-            digest: match version {
-                Version::V1 => v1::hash_task(&parameters),
-                Version::V2 => parameters.digest(),
-            },
-            predecessor: predecessor.transpose()?.map(Arc::new),
-            link: None,
+        let layout = parameters.validate(version)?;
+        let digest = match version {
+            Version::V1 => v1::hash_task(&parameters),
+            Version::V2 => legacy::Parameters::from(&parameters).digest(),
+            Version::V3 => parameters.digest(),
+        };
+        let predecessor = (parameters.first_round.previous()).map(|_| v1::build_task(&parameters));
+        Ok(Self(Arc::new(TaskData {
+            id: TaskId(digest),
+            digest,
+            spec_digest: parameters.hash_spec(&layout),
+            predecessor: predecessor.transpose()?,
+            epoch: None,
+            chain: EpochChain::default(),
             parameters,
             layout,
             version,
-        })
+        })))
     }
 
-    /// Returns the task of the epoch that the verified `link` begins.
-    pub(crate) fn append_epoch(&self, link: &SignedEpoch) -> Self {
-        Self {
-            parameters: link.epoch.parameters.clone(),
-            digest: link.epoch.digest(),
-            link: Some(Arc::new(link.clone())),
-            predecessor: Some(Arc::new(self.clone())),
-            ..self.clone()
-        }
+    /// Returns the task of the verified `signed` epoch of an earlier release.
+    pub(crate) fn append_legacy_epoch(&self, signed: &SignedEpoch) -> Self {
+        let epoch = Epoch {
+            digest: signed.epoch.digest(),
+            gap_start: signed.epoch.gap_start,
+            first_round: signed.epoch.parameters.first_round,
+            last_outcome_digest: signed.epoch.last_outcome_digest,
+            absent_indexes: Vec::from_iter(signed.epoch.absent_replica),
+            kind: EpochKind::LegacyRecovery,
+        };
+        let mut data = self.begin_epoch(epoch);
+        data.digest = signed.epoch.digest();
+        data.chain = EpochChain::from_legacy_epochs(
+            [self.0.chain.legacy_epochs(), std::slice::from_ref(signed)].concat(),
+        );
+        Self(Arc::new(data))
+    }
+
+    /// Returns the task at the end of `links`. They are verified, and those that this task lacks are of
+    /// one epoch, which is the new `epoch` if there is one.
+    pub(crate) fn append_links(&self, epoch: Option<Epoch>, links: &[SignedLink]) -> Self {
+        let mut data =
+            epoch.map_or_else(|| TaskData::clone(&self.0), |epoch| self.begin_epoch(epoch));
+        (data.version, data.digest) = (Version::V3, self.id().0);
+        data.chain = EpochChain::from_links(links.to_vec());
+        Self(Arc::new(data))
+    }
+
+    fn begin_epoch(&self, epoch: Epoch) -> TaskData {
+        let mut data = TaskData::clone(&self.0);
+        data.parameters.first_round = epoch.first_round;
+        (data.epoch, data.predecessor) = (Some(epoch), Some(self.clone()));
+        data
     }
 
     /// The protocol version.
     pub fn version(&self) -> Version {
-        self.version
+        self.0.version
+    }
+
+    /// The task's permanent id, which is the digest of the trust file's task.
+    pub fn id(&self) -> TaskId {
+        self.0.id
+    }
+
+    /// The digest that this epoch's descriptors, receipts and model assignments name. In version 3 it
+    /// is the id.
+    pub fn digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    /// Identifies the epoch. A recovery changes it, and a roster change does not.
+    pub fn epoch_digest(&self) -> Digest {
+        self.epoch().map_or(self.digest(), |epoch| epoch.digest)
+    }
+
+    /// The digest of the layout and of the parameters, without their keys and `first_round`.
+    pub fn spec_digest(&self) -> Digest {
+        self.0.spec_digest
+    }
+
+    /// The trust file's parameters, with the epoch's `first_round`. [`Self::roster`] has the current keys.
+    /// A version 1 task has the lowest floor, no norm bound and `first_round` 1.
+    pub fn parameters(&self) -> &TaskParameters {
+        &self.0.parameters
+    }
+
+    /// How updates are packed into a version 3 upload.
+    pub fn layout(&self) -> &Layout {
+        &self.0.layout
+    }
+
+    /// Returns the size in bytes of an upload with `seed_count` seeds, which is 4 or 6.
+    pub fn compute_upload_size(&self, seed_count: u8) -> usize {
+        (self.derive_parameters(seed_count, &[0; 32], &[0; 32])).upload_size()
+    }
+
+    pub(crate) fn derive_parameters(
+        &self,
+        seed_count: u8,
+        descriptor_digest: &[u8; 32],
+        model_digest: &[u8; 32],
+    ) -> RoundParameters {
+        let seed_count = ReplicaSet::from_valid_count(seed_count.into()).replica_count();
+        RoundParameters::new(
+            self.layout(),
+            seed_count.into(),
+            descriptor_digest,
+            model_digest,
+        )
+        .expect("every replica count is a valid seed_count")
+    }
+
+    /// Whether a set of `member_count` members may be released.
+    pub fn is_releasable(&self, member_count: u32) -> bool {
+        let parameters = self.parameters();
+        (parameters.min_member_count..=parameters.max_clients).contains(&member_count)
+    }
+
+    /// The verified links, from the genesis to the last of this epoch.
+    pub fn links(&self) -> &[SignedLink] {
+        self.0.chain.links()
+    }
+
+    /// The digest of the last link.
+    pub fn link_digest(&self) -> Option<Digest> {
+        self.links().last().map(|signed| signed.link.digest())
+    }
+
+    /// The roster of the last link.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.links()
+            .last()
+            .map(|signed| &signed.link.proposal.roster)
+    }
+
+    /// The voting keys of the last link, or of the trust file before the genesis.
+    pub fn voting_keys(&self) -> &[PublicKey] {
+        (self.roster()).map_or(&self.parameters().voting_keys, |roster| {
+            &roster.authorities.voting_keys
+        })
+    }
+
+    /// The number of [`Self::voting_keys`], with its quorum.
+    pub fn replica_set(&self) -> ReplicaSet {
+        ReplicaSet::from_valid_count(self.voting_keys().len())
+    }
+
+    /// The `recovery_count` of the last link, or 0 before the genesis.
+    pub fn recovery_count(&self) -> u32 {
+        (self.links().last()).map_or(0, |signed| signed.link.proposal.recovery_count)
+    }
+
+    pub(crate) fn legacy_recovery_count(&self) -> u64 {
+        legacy::get_recovery_count(self.0.chain.legacy_epochs())
+    }
+
+    /// Returns the chain that leads from the trust file to this task.
+    pub fn to_chain(&self) -> EpochChain {
+        self.0.chain.clone()
     }
 
     /// Returns the task that `round` belongs to: the latest whose `first_round` is not above it.
-    /// Before epoch 0, that is the version 1 task with the same remaining parameters.
+    /// Before the trust file's, that is the version 1 task with the same remaining parameters.
     pub fn for_round(&self, round: RoundNumber) -> &Self {
         let mut tasks = self.iterate_backwards();
-        (tasks.find(|task| task.parameters.first_round <= round || task.predecessor.is_none()))
+        (tasks.find(|task| task.parameters().first_round <= round || task.0.predecessor.is_none()))
             .unwrap_or(self)
     }
 
-    /// Returns epoch 0: the trust file's task.
+    /// Returns epoch 0: the trust file's task, with the links that precede its first recovery.
     pub fn root(&self) -> &Self {
-        (self.iterate_backwards().find(|task| task.link.is_none())).unwrap_or(self)
+        (self.iterate_backwards().find(|task| task.epoch().is_none())).unwrap_or(self)
+    }
+
+    /// Returns the trust file's task without any link.
+    pub(crate) fn to_file_task(&self) -> Self {
+        Self(Arc::new(TaskData {
+            chain: EpochChain::default(),
+            ..TaskData::clone(&self.root().0)
+        }))
     }
 
     /// What began this epoch, unless it is epoch 0.
     pub fn epoch(&self) -> Option<&Epoch> {
-        self.link.as_ref().map(|link| &link.epoch)
+        self.0.epoch.as_ref()
     }
 
     /// The number of epochs after the trust file's task.
@@ -172,29 +235,10 @@ impl Task {
         self.iterate_backwards().filter_map(Self::epoch).count() as u64
     }
 
-    /// The epoch's `recovery_count`, which is 0 in epoch 0.
-    pub fn recovery_count(&self) -> u64 {
-        self.epoch().map_or(0, |epoch| epoch.recovery_count)
-    }
-
-    /// Returns the links from epoch 1 to this one.
-    pub fn to_chain(&self) -> EpochChain {
-        let links = self
-            .iterate_backwards()
-            .map_while(|task| task.link.as_deref());
-        let mut links: Vec<_> = links.cloned().collect();
-        links.reverse();
-        EpochChain(links)
-    }
-
-    /// Whether `task_digest` is that of this task or of one before it.
-    pub fn descends_from(&self, task_digest: Digest) -> bool {
-        self.find_task(task_digest).is_some()
-    }
-
-    /// Returns this task or the one before it that has `task_digest`.
-    pub(crate) fn find_task(&self, task_digest: Digest) -> Option<&Self> {
-        (self.iterate_backwards()).find(|task| task.digest == task_digest)
+    /// Whether `digest` is the [`Self::digest`] or the [`Self::epoch_digest`] of this task or of one before it.
+    pub fn descends_from(&self, digest: Digest) -> bool {
+        (self.iterate_backwards())
+            .any(|task| [task.digest(), task.epoch_digest()].contains(&digest))
     }
 
     /// Returns the latest epoch whose [gap](Epoch::gap) contains `round`.
@@ -203,11 +247,18 @@ impl Task {
             .find(|epoch| epoch.gap().contains(&round))
     }
 
+    /// Returns the first epoch that begins after `round`.
+    pub fn find_next_epoch(&self, round: RoundNumber) -> Option<&Epoch> {
+        (self.iterate_backwards().filter_map(Self::epoch))
+            .take_while(|epoch| epoch.first_round > round)
+            .last()
+    }
+
     /// Counts the rounds before `round` that are in no gap.
     pub fn count_rounds_before(&self, mut round: RoundNumber) -> u64 {
         let mut round_count = 0;
         for epoch in self.iterate_backwards().filter_map(Self::epoch) {
-            round_count += round.0.saturating_sub(epoch.parameters.first_round.0);
+            round_count += round.0.saturating_sub(epoch.first_round.0);
             round = round.min(epoch.gap_start);
         }
         round_count + round.0.saturating_sub(1)
@@ -217,7 +268,7 @@ impl Task {
     pub fn count_back(&self, mut round: RoundNumber, mut round_count: u64) -> Option<RoundNumber> {
         for epoch in self.iterate_backwards().filter_map(Self::epoch) {
             if round > epoch.gap_start {
-                let available_count = round.0.saturating_sub(epoch.parameters.first_round.0);
+                let available_count = round.0.saturating_sub(epoch.first_round.0);
                 if round_count <= available_count {
                     break;
                 }
@@ -228,31 +279,11 @@ impl Task {
     }
 
     fn iterate_backwards(&self) -> impl Iterator<Item = &Self> {
-        std::iter::successors(Some(self), |task| task.predecessor.as_deref())
-    }
-
-    /// The parameters. A version 1 task has the lowest floor, no norm bound and `first_round` 1.
-    pub fn parameters(&self) -> &TaskParameters {
-        &self.parameters
-    }
-
-    /// How updates are packed into a version 2 upload. See also [`v1::build_layout`].
-    pub fn layout(&self) -> &Layout {
-        &self.layout
-    }
-
-    /// The digest that binds every signed message to this task.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// Whether a set of `member_count` members may be released.
-    pub fn is_releasable(&self, member_count: u32) -> bool {
-        (self.parameters.min_member_count..=self.parameters.max_clients).contains(&member_count)
+        std::iter::successors(Some(self), |task| task.0.predecessor.as_ref())
     }
 }
 
-/// A task as the trust file writes it. Version 1 has none of the three keys that version 2 added.
+/// A task as the trust file writes it. Its optional keys show its version.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TaskTable {
@@ -263,22 +294,25 @@ struct TaskTable {
     #[serde(skip_serializing_if = "Option::is_none")]
     schema_digest: Option<Digest>,
     enrolment_key: PublicKey,
-    voting_keys: [PublicKey; REPLICA_COUNT],
+    voting_keys: Vec<PublicKey>,
     #[serde(skip_serializing_if = "Option::is_none")]
     min_member_count: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     norm_bound: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     first_round: Option<RoundNumber>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_type: Option<ValueType>,
 }
 
 impl TryFrom<TaskTable> for Task {
     type Error = TaskError;
 
     fn try_from(table: TaskTable) -> Result<Self, TaskError> {
-        let version = match (table.min_member_count, table.first_round, table.norm_bound) {
-            (None, None, None) => Version::V1,
-            (Some(_), Some(_), _) => Version::V2,
+        let version = match (table.min_member_count, table.first_round, table.value_type) {
+            (None, None, None) if table.norm_bound.is_none() => Version::V1,
+            (Some(_), Some(_), None) => Version::V2,
+            (Some(_), Some(_), Some(_)) => Version::V3,
             _ => return Err(TaskError::Incomplete),
         };
         let parameters = TaskParameters {
@@ -292,6 +326,7 @@ impl TryFrom<TaskTable> for Task {
             norm_bound: table.norm_bound,
             min_member_count: table.min_member_count.unwrap_or(MIN_MEMBER_COUNT),
             first_round: table.first_round.unwrap_or(RoundNumber::FIRST),
+            value_type: table.value_type.unwrap_or_default(),
         };
         Self::with_version(parameters, version)
     }
@@ -300,7 +335,7 @@ impl TryFrom<TaskTable> for Task {
 impl From<Task> for TaskTable {
     fn from(task: Task) -> Self {
         let task = task.root();
-        let (parameters, is_version_2) = (&task.parameters, task.version == Version::V2);
+        let (parameters, has_limits) = (task.parameters(), task.version() != Version::V1);
         Self {
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,
@@ -308,35 +343,11 @@ impl From<Task> for TaskTable {
             selection_ppm: parameters.selection_ppm,
             schema_digest: parameters.schema_digest,
             enrolment_key: parameters.enrolment_key,
-            voting_keys: parameters.voting_keys,
+            voting_keys: parameters.voting_keys.clone(),
             norm_bound: parameters.norm_bound,
-            min_member_count: is_version_2.then_some(parameters.min_member_count),
-            first_round: is_version_2.then_some(parameters.first_round),
+            min_member_count: has_limits.then_some(parameters.min_member_count),
+            first_round: has_limits.then_some(parameters.first_round),
+            value_type: (task.version() == Version::V3).then_some(parameters.value_type),
         }
     }
-}
-
-/// Why task parameters are unusable.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum TaskError {
-    #[error("max_clients is {0}, but a round needs at least {MIN_MEMBER_COUNT} members")]
-    MaxClientsBelowFloor(u32),
-    #[error(
-        "min_member_count is {min_member_count}; expected {MIN_MEMBER_COUNT} to max_clients, which is {max_clients}"
-    )]
-    MinMemberCountOutOfRange {
-        min_member_count: u32,
-        max_clients: u32,
-    },
-    #[error("first_round is 0; rounds count from 1")]
-    FirstRoundZero,
-    #[error("a version 2 task needs both min_member_count and first_round")]
-    Incomplete,
-    #[error("selection_ppm is {0}; expected 1 to {SELECT_ALL_PPM}")]
-    SelectionRateOutOfRange(u32),
-    #[error("{key} in {field} is repeated or is not a strong Ed25519 public key")]
-    UnusableKey { field: &'static str, key: PublicKey },
-    #[error(transparent)]
-    Layout(#[from] LayoutError),
 }

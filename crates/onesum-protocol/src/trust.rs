@@ -5,15 +5,18 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PublicKey, REPLICA_COUNT, Task};
+use crate::{Authorities, Digest, MigrationRequired, PublicKey, Roster, Task, TrustAnchor};
 
-/// The number of `owner_keys` in a version 2 trust file.
+/// The number of `owner_keys`.
 pub const OWNER_KEY_COUNT: usize = 3;
+
+/// How many of the owners sign a link.
+pub const OWNER_THRESHOLD: usize = 2;
 
 /// The contents of `trust.toml`.
 ///
-/// Only `task` is covered by signatures. The other fields can change between rounds, which is how
-/// the receipt key is rotated and the enclave binary is upgraded.
+/// `task` and `owner_keys` verify the genesis. From then on, the chain's latest roster replaces the
+/// file's voting keys, owner keys, platform keys and measurements.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trust {
@@ -32,8 +35,8 @@ pub struct Trust {
     /// 0.3 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_models: Option<bool>,
-    /// The keys that sign enclave identities, by replica index.
-    pub platform_keys: [PublicKey; REPLICA_COUNT],
+    /// The keys that sign attestations, by replica index.
+    pub platform_keys: Vec<PublicKey>,
     /// BLAKE3 digests of the accepted enclave binaries.
     pub measurements: Vec<Digest>,
     /// The keys whose receipts are accepted, current and retired.
@@ -51,8 +54,33 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// The format version of a new trust file. Version 1 is still read.
-    pub const VERSION: u32 = 2;
+    /// The format version of a new trust file. Versions 1 and 2 are still read.
+    pub const VERSION: u32 = 3;
+
+    /// Returns what verifies the deployment's genesis.
+    pub fn to_anchor(&self) -> Result<TrustAnchor, MigrationRequired> {
+        let parameters = self.task.root().parameters();
+        Ok(TrustAnchor {
+            deployment_id: self.task.id().0,
+            authorities: Authorities {
+                voting_keys: parameters.voting_keys.clone(),
+                owner_keys: (self.owner_keys[..].try_into()).map_err(|_| MigrationRequired)?,
+            },
+            enrolment_key: parameters.enrolment_key,
+        })
+    }
+
+    /// Returns the roster of the file's keys and measurements. [`Task::roster`] is the one in force.
+    pub fn to_roster(&self) -> Result<Roster, MigrationRequired> {
+        let anchor = self.to_anchor()?;
+        Ok(Roster {
+            deployment_id: anchor.deployment_id,
+            authorities: anchor.authorities,
+            platform_keys: self.platform_keys.clone(),
+            enrolment_key: anchor.enrolment_key,
+            measurements: self.measurements.clone(),
+        })
+    }
 }
 
 /// The 128 random bits in a task's URLs, without which a server reveals no sum, list or receipt.

@@ -55,24 +55,30 @@ impl Trust {
     }
 
     fn check_version_fields(&self, header: &Header) -> Result<(), TrustError> {
-        let is_version_2 = self.version == Self::VERSION;
+        let has_owners = self.version >= 2;
         for (field, is_present) in [
             ("url_key", self.url_key.is_some()),
             ("owner_keys", header.owner_keys.is_some()),
             ("trainer_keys", header.trainer_keys.is_some()),
-            ("task.first_round", self.task.version() == Version::V2),
+            ("task.first_round", self.task.version() != Version::V1),
         ] {
-            match (is_version_2, is_present) {
+            match (has_owners, is_present) {
                 (true, false) => return Err(TrustError::MissingField(field)),
                 (false, true) => return Err(TrustError::UnexpectedField(field)),
                 _ => {}
             }
         }
-        if is_version_2 && self.trainer_keys.is_empty() {
+        if (self.version == 3) != (self.task.version() == Version::V3) {
+            return Err(TrustError::ValueType);
+        }
+        if self.platform_keys.len() != self.task.parameters().voting_keys.len() {
+            return Err(TrustError::PlatformKeyCount);
+        }
+        if has_owners && self.trainer_keys.is_empty() {
             return Err(TrustError::MissingField("trainer_keys"));
         }
         let distinct_count = BTreeSet::from_iter(&self.owner_keys).len();
-        if is_version_2 && [self.owner_keys.len(), distinct_count] != [OWNER_KEY_COUNT; 2] {
+        if has_owners && [self.owner_keys.len(), distinct_count] != [OWNER_KEY_COUNT; 2] {
             return Err(TrustError::OwnerKeyCount);
         }
         Ok(())
@@ -91,10 +97,14 @@ pub enum TrustError {
     Invalid(String),
     #[error("the trust file is invalid: {0} is empty; expected at least one item")]
     EmptyList(&'static str),
-    #[error("the trust file is invalid: {0} is missing or empty, but version 2 requires it")]
+    #[error("the trust file is invalid: {0} is missing or empty, but versions 2 and 3 require it")]
     MissingField(&'static str),
     #[error("the trust file is invalid: version 1 has no {0}")]
     UnexpectedField(&'static str),
+    #[error("the trust file is invalid: version 3, and no other, must have task.value_type")]
+    ValueType,
+    #[error("the trust file is invalid: platform_keys and task.voting_keys differ in length")]
+    PlatformKeyCount,
     #[error("the trust file is invalid: owner_keys must be {OWNER_KEY_COUNT} distinct keys")]
     OwnerKeyCount,
     #[error("the trust file is invalid: {key} in {field} is not a strong Ed25519 public key")]

@@ -5,13 +5,14 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use onesum_crypto::v1::{Blinding, Layout, verify_opening};
+use onesum_crypto::v2::Commitment;
 
 use crate::{
-    Digest, MIN_MEMBER_COUNT, Release, RoundNumber, Task, TaskError, TaskParameters,
-    VerificationError, Version, decode_sum,
+    Digest, MIN_MEMBER_COUNT, RoundNumber, Task, TaskError, TaskParameters, VerificationError,
+    Version, decode_sum,
 };
 
-/// Decodes a [`Release`], an [`Outcome`](crate::Outcome) or a certificate of either that version 1
+/// Decodes a [`Release`](crate::legacy::Release), an [`Outcome`](crate::Outcome) or an outcome's certificate that version 1
 /// nested in another structure, where it has no version byte.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unversioned<T>(pub T);
@@ -35,16 +36,17 @@ pub fn build_task(parameters: &TaskParameters) -> Result<Task, TaskError> {
 
 /// Returns the layout of the version 1 commitments of `task`.
 pub fn build_layout(task: &Task) -> Layout {
-    let layout = task.layout();
+    let parameters = task.parameters();
     Layout::new(
-        layout.dimension(),
-        layout.value_bits(),
-        layout.max_clients(),
+        parameters.dimension as usize,
+        parameters.value_bits,
+        parameters.max_clients,
     )
     .expect("version 1 permits every shape that version 2 permits")
 }
 
 pub(crate) fn hash_task(task: &TaskParameters) -> Digest {
+    let task = crate::legacy::Parameters::from(task);
     let fields = (
         task.dimension,
         task.value_bits,
@@ -57,28 +59,17 @@ pub(crate) fn hash_task(task: &TaskParameters) -> Digest {
     Digest::hash_in_context("onesum v1 task", &fields)
 }
 
-/// Binds a release to its blinding sum without revealing it.
-pub(crate) fn hash_blinding_sum(blinding_sum: &[u8; 32]) -> Digest {
-    Digest(blake3::derive_key("onesum v1 blinding sum", blinding_sum))
-}
-
-/// Returns the values of `result`, if they open the commitments of `release`.
+/// Returns the values of `result`, if they open `commitment_sum`.
 pub(crate) fn verify_sum(
     task: &Task,
-    release: &Release,
+    member_count: u32,
+    commitment_sum: &Commitment,
     blinding_sum: &[u8; 32],
     result: &[u8],
 ) -> Result<Vec<i64>, VerificationError> {
-    let commitment = release.decode_commitment_sum()?;
     let blinding = Blinding::from_bytes(blinding_sum).ok_or(VerificationError::MalformedOpening)?;
     let layout = build_layout(task);
     let values = decode_sum(result, layout.dimension())?;
-    verify_opening(
-        &layout,
-        release.members.count,
-        &values,
-        &blinding,
-        &commitment,
-    )?;
+    verify_opening(&layout, member_count, &values, &blinding, commitment_sum)?;
     Ok(values)
 }

@@ -1,18 +1,19 @@
 //! Checks on a round's result, from the certificate to the full audit.
 //!
-//! A device runs [`VerifiedOutcome::new`], [`verify_sum`](VerifiedOutcome::verify_sum) and
-//! [`verify_inclusion`](VerifiedOutcome::verify_inclusion). An auditor also runs
-//! [`audit_members`](VerifiedOutcome::audit_members), and so does not rely on the enclave for the
-//! validity of the entries or the sum of their commitments.
+//! A device runs [`VerifiedOutcome::new`], [`verify_sum`](VerifiedOutcome::verify_sum) or a
+//! [sample of rows](crate::RowIndex), and [`verify_inclusion`](VerifiedOutcome::verify_inclusion). An
+//! auditor also runs [`audit_members`](VerifiedOutcome::audit_members), and so does not rely on the
+//! enclave for the validity of the entries.
 
 use onesum_crypto::v1::OpeningError;
-use onesum_crypto::{Commitment, ResultError};
+use onesum_crypto::v2::ResultError;
 
-use crate::result::decode_result;
+use crate::codec::HEADER_SIZE;
 use crate::{
-    AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Epoch,
-    Hashable, InclusionProof, InvalidEntry, MemberList, ModelDigest, Outcome, ReceiptStatement,
-    Round, RoundNumber, SumBinding, Task, Verdict, Version, v1,
+    AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Entry,
+    Epoch, EpochError, FraudProof, Hashable, InclusionProof, InvalidEntry, MemberList, ModelDigest,
+    Outcome, ReceiptStatement, Round, RoundNumber, Task, Verdict, Version, compute_max_result_size,
+    legacy,
 };
 
 /// Entries validated at a time, which bounds an audit's memory beyond the list itself.
@@ -66,7 +67,7 @@ impl VerifiedOutcome {
         if !is_count_permitted {
             return Err(VerificationError::MemberCountOutOfRange(member_count));
         }
-        if let (Version::V2, Verdict::Aborted { reason, released }) =
+        if let (Version::V2 | Version::V3, Verdict::Aborted { reason, released }) =
             (outcome.version, outcome.verdict)
             && !(reason.permits_release(outcome.members, released)
                 && released.is_none_or(|set| task.is_releasable(set.count)))
@@ -88,6 +89,25 @@ impl VerifiedOutcome {
         &self.certificate
     }
 
+    /// The outcome's round, with its model.
+    pub fn round(&self) -> &Round {
+        &self.round
+    }
+
+    /// The size of the encoded member list, in bytes.
+    pub fn list_size(&self) -> usize {
+        let entry_size = match self.outcome().version {
+            Version::V1 | Version::V2 => legacy::Entry::SIZE,
+            Version::V3 => Entry::SIZE,
+        };
+        HEADER_SIZE + size_of::<u32>() + self.outcome().members.count as usize * entry_size
+    }
+
+    /// An upper bound on the size of a valid result file, in bytes.
+    pub fn max_result_size(&self) -> usize {
+        compute_max_result_size(self.round.task())
+    }
+
     /// Whether the chain check needs no previous outcome: this is round 1, or begins an epoch.
     pub fn starts_chain(&self) -> bool {
         self.round.number() == RoundNumber::FIRST || self.find_started_epoch().is_some()
@@ -96,12 +116,12 @@ impl VerifiedOutcome {
     /// Checks that this outcome directly follows `previous`, which may be `None` if it
     /// [starts a chain](Self::starts_chain).
     ///
-    /// The first outcome of an epoch names that epoch, which names the outcome before its gap.
+    /// The first outcome of an epoch follows the one that the epoch names, or any in its gap.
     pub fn verify_chain(&self, previous: Option<&Self>) -> Result<(), VerificationError> {
         let (round, digest) = (self.round.number(), self.outcome().previous_digest);
         let is_linked = match (self.find_started_epoch(), previous.map(Self::outcome)) {
             (Some(epoch), previous) => {
-                digest == epoch.digest()
+                digest == epoch.get_previous_digest()
                     && previous.is_none_or(|previous| {
                         epoch.follows_outcome(previous) || epoch.gap().contains(&previous.round())
                     })
@@ -116,32 +136,29 @@ impl VerifiedOutcome {
 
     fn find_started_epoch(&self) -> Option<&Epoch> {
         let epoch = self.round.task().epoch();
-        epoch.filter(|epoch| epoch.parameters.first_round == self.round.number())
+        epoch.filter(|epoch| epoch.first_round == self.round.number())
     }
 
     /// Checks the digest of the `result` file, and that its sum opens the certified commitments.
     pub fn verify_sum(&self, result: &[u8]) -> Result<VerifiedSum, VerificationError> {
-        let (commitment_sum, binding, sum_digest) = match self.outcome().verdict {
+        let (binding, sum_digest) = match self.outcome().verdict {
             Verdict::Published {
-                commitment_sum,
                 binding,
                 sum_digest,
-            } => (commitment_sum, binding, sum_digest),
+            } => (binding, sum_digest),
             Verdict::Aborted { reason, .. } => return Err(VerificationError::Aborted(reason)),
         };
-        if Digest::hash_bytes(result) != sum_digest {
-            return Err(VerificationError::SumDigestMismatch);
-        }
-        let release = self.outcome().build_release(commitment_sum, binding);
-        Ok(VerifiedSum(match binding {
-            SumBinding::V1 { blinding_sum } => {
-                v1::verify_sum(self.round.task(), &release, &blinding_sum, result)?
-            }
-            SumBinding::V2 { .. } => {
-                let certified = release.to_certified_sum()?;
-                decode_result(&self.round, result)?.verify(&certified)?
-            }
-        }))
+        let is_certified = Digest::hash_bytes(result) == sum_digest;
+        let values = match self.outcome().version {
+            // The rows come first, so that a false `sum_digest` cannot hide a proof of fraud.
+            Version::V3 => Some(self.verify_rows(result)?).filter(|_| is_certified),
+            Version::V1 | Version::V2 => is_certified
+                .then(|| legacy::verify_sum(&self.round, self.outcome(), binding, result))
+                .transpose()?,
+        };
+        values
+            .map(VerifiedSum)
+            .ok_or(VerificationError::SumDigestMismatch)
     }
 
     /// Checks from its Merkle path that the receipted entry is a member, and that it signed the
@@ -193,26 +210,22 @@ impl VerifiedOutcome {
         Ok(members)
     }
 
-    /// Runs [`Self::verify_members`], validates every entry, and adds up their commitments.
+    /// Runs [`Self::verify_members`], and validates every entry. In versions 1 and 2, it also adds up their commitments.
     pub fn audit_members(&self, encoded_list: &[u8]) -> Result<MemberList, VerificationError> {
         let members = self.verify_members(encoded_list)?;
-        let mut total = Commitment::default();
         for (batch_index, batch) in members.entries().chunks(AUDIT_BATCH_SIZE).enumerate() {
-            let valid_entries =
-                self.round
-                    .validate_entries(batch)
-                    .map_err(|invalid| InvalidEntry {
-                        index: batch_index * AUDIT_BATCH_SIZE + invalid.index,
-                        ..invalid
-                    })?;
-            total += valid_entries
-                .iter()
-                .map(|entry| entry.commitment())
-                .sum::<Commitment>();
+            self.round
+                .validate_entries(batch)
+                .map_err(|invalid| InvalidEntry {
+                    index: batch_index * AUDIT_BATCH_SIZE + invalid.index,
+                    ..invalid
+                })?;
         }
         let is_releasable = self.round.task().is_releasable(members.count());
         match self.outcome().verdict {
-            Verdict::Published { commitment_sum, .. } if commitment_sum != total.to_bytes() => {
+            Verdict::Published { binding, .. }
+                if binding.get_commitment_sum() != legacy::sum_commitments(members.entries()) =>
+            {
                 Err(VerificationError::CommitmentSumMismatch)
             }
             Verdict::Aborted {
@@ -277,6 +290,18 @@ pub enum VerificationError {
     Opening(#[from] OpeningError),
     #[error("the sum is not the sum of the members' updates: {0}")]
     InvalidResult(#[from] ResultError),
+    #[error("the outcome certifies a wrong row of the sum; keep the proof of fraud")]
+    Fraud(Box<FraudProof>),
+    #[error(
+        "the certified sum is longer than the members' updates can add up to; keep the result as proof"
+    )]
+    RunNorm,
+    #[error("the proof shows no wrong row in its outcome")]
+    NoFraud,
+    #[error("the result of a round before protocol version 3 has no rows; check all of it")]
+    NoRows,
+    #[error("the chain is invalid: {0}")]
+    Epoch(#[from] EpochError),
     #[error("the member list differs from the certified list")]
     MemberListMismatch,
     #[error("the member list's {0}")]

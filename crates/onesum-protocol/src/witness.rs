@@ -7,9 +7,10 @@ use std::cmp::max_by_key;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::codec::decode_or_convert;
 use crate::{
-    Certificate, CertificateError, Descriptor, Document, EpochChain, EpochError, Outcome,
-    RoundNumber, Trust,
+    Certificate, CertificateError, DecodeError, Descriptor, Document, EpochChain, EpochError,
+    Outcome, RoundNumber, Trust, legacy,
 };
 
 /// The latest certified statements that one device has seen. It holds nothing about the device.
@@ -26,6 +27,11 @@ pub struct Witness {
 impl Document for Witness {
     const NAME: &'static str = "witness";
     const MAGIC: [u8; 4] = *b"1SWT";
+    const VERSION: u8 = 2;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_or_convert(bytes, |legacy::Witness(witness)| witness)
+    }
 }
 
 impl Witness {
@@ -45,9 +51,11 @@ impl Witness {
     /// The result does not verify if the two witnesses are from forked chains.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
-        let epochs = max_by_key(&other.epochs, &self.epochs, |chain| chain.recovery_count());
+        let epochs = max_by_key(&other.epochs, &self.epochs, |chain| chain.rank());
         let outcomes = other.outcome.iter().chain(&self.outcome);
-        let descriptors = other.descriptor.iter().chain(&self.descriptor);
+        // A genesis describes again the rounds that an earlier release had opened.
+        let descriptors = (other.descriptor.iter().chain(&self.descriptor))
+            .filter(|one| !one.statement.is_legacy() || epochs.links().is_empty());
         Self {
             epochs: epochs.clone(),
             outcome: outcomes.max_by_key(|one| one.statement.round()).cloned(),
@@ -57,7 +65,7 @@ impl Witness {
 
     /// The highest round that an epoch or a certificate names.
     pub fn find_last_round(&self) -> Option<RoundNumber> {
-        let first_round = (self.epochs.0.last()).map(|link| link.epoch.parameters.first_round);
+        let first_round = self.epochs.find_first_round();
         let outcome_round = (self.outcome.as_ref()).map(|outcome| outcome.statement.round());
         let open_round = (self.descriptor.as_ref()).map(|descriptor| descriptor.statement.round);
         first_round.max(outcome_round).max(open_round)

@@ -1,7 +1,8 @@
 //! Signatures by index, and the one check of a list of them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Hashable, PublicKey, Signature, SigningKey};
+
+use crate::{Hashable, PublicKey, Signature, SigningKey};
 
 /// A signature by the key at one index of a list of voting, ballot or owner keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +36,7 @@ impl Vote {
 }
 
 /// Checks that `votes` are exactly `expected_count` signatures on `statement` by distinct `keys`.
-pub(crate) fn verify_votes(
+pub fn verify_votes(
     votes: &[Vote],
     statement: &impl Hashable,
     keys: &[impl Copy + Into<Option<PublicKey>>],

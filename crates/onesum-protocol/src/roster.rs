@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
 
-/// The limit on a roster's `enrolment_keys`, and on its `measurements`.
-const MAX_LIST_LENGTH: usize = 16;
+use crate::{Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
+
+/// The limit on a roster's `measurements`.
+const MAX_MEASUREMENT_COUNT: usize = 16;
 
 /// The number of replicas, with its quorum. Two quorums share at least two replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +26,10 @@ impl ReplicaSet {
             6 => Ok(Self::FourOfSix),
             _ => Err(RosterError::UnsupportedReplicaCount { replica_count }),
         }
+    }
+
+    pub(crate) fn from_valid_count(replica_count: usize) -> Self {
+        Self::from_count(replica_count).unwrap_or(Self::ThreeOfFour)
     }
 
     /// The number of replicas.
@@ -73,14 +78,14 @@ pub struct Roster {
     pub authorities: Authorities,
     /// The keys that sign attestations, by replica index.
     pub platform_keys: Vec<PublicKey>,
-    /// The keys that sign device credentials.
-    pub enrolment_keys: Vec<PublicKey>,
+    /// The key that signs device credentials. No link changes it.
+    pub enrolment_key: PublicKey,
     /// The digests of the enclave binaries that may join.
     pub measurements: Vec<Digest>,
 }
 
 impl Hashable for Roster {
-    const CONTEXT: &'static str = "onesum v1 log roster";
+    const CONTEXT: &'static str = "onesum v3 roster";
 }
 
 impl Roster {
@@ -90,12 +95,16 @@ impl Roster {
         if self.platform_keys.len() != self.authorities.voting_keys.len() {
             return Err(RosterError::PlatformKeyCount);
         }
-        let lengths = [self.enrolment_keys.len(), self.measurements.len()];
-        if (lengths.iter()).any(|length| !(1..=MAX_LIST_LENGTH).contains(length)) {
-            return Err(RosterError::ListLength);
+        if !(1..=MAX_MEASUREMENT_COUNT).contains(&self.measurements.len()) {
+            return Err(RosterError::MeasurementCount);
         }
-        require_distinct_keys(self.platform_keys.iter().chain(&self.enrolment_keys))?;
+        require_distinct_keys(self.platform_keys.iter().chain([&self.enrolment_key]))?;
         Ok(replica_set)
+    }
+
+    /// The size and the quorum of a roster that [`Self::validate`] has accepted.
+    pub fn replica_set(&self) -> ReplicaSet {
+        ReplicaSet::from_valid_count(self.platform_keys.len())
     }
 
     /// Returns the platform key and the voting key of `replica_index`.
@@ -106,9 +115,9 @@ impl Roster {
     }
 
     /// Checks that `next` may replace this roster, and lists the indexes that get a new replica.
-    pub(crate) fn list_new_indexes(&self, next: &Self) -> Result<Vec<u8>, RosterError> {
+    pub fn list_new_indexes(&self, next: &Self) -> Result<Vec<u8>, RosterError> {
         let replica_set = next.validate()?;
-        if next.deployment_id != self.deployment_id {
+        if (next.deployment_id, next.enrolment_key) != (self.deployment_id, self.enrolment_key) {
             return Err(RosterError::OtherDeployment);
         }
         if next.platform_keys.len() < self.platform_keys.len() {
@@ -148,11 +157,11 @@ pub enum RosterError {
     UnsupportedReplicaCount { replica_count: usize },
     #[error("platform_keys and voting_keys differ in length")]
     PlatformKeyCount,
-    #[error("enrolment_keys and measurements must each have 1 to {MAX_LIST_LENGTH} entries")]
-    ListLength,
+    #[error("measurements must have 1 to {MAX_MEASUREMENT_COUNT} entries")]
+    MeasurementCount,
     #[error("the key {key} is weak or repeated")]
     WeakOrRepeatedKey { key: PublicKey },
-    #[error("deployment_id is that of another deployment")]
+    #[error("deployment_id or enrolment_key is that of another deployment")]
     OtherDeployment,
     #[error("the number of replicas cannot decrease")]
     FewerReplicas,

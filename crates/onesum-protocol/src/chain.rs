@@ -1,12 +1,10 @@
 //! The verified sequence of links, and the rule by which a device or a replica replaces it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable, OWNER_THRESHOLD, PublicKey};
 
-use crate::vote::verify_votes;
 use crate::{
-    Authorities, LinkKind, LinkProposal, OutcomeCertificate, OutcomeError, ReplicaSet, RosterError,
-    SignedLink, Vote, VoteError,
+    Authorities, Digest, Hashable, Link, LinkKind, LinkProposal, OWNER_THRESHOLD, PublicKey,
+    ReplicaSet, RosterError, SignedLink, Vote, VoteError, verify_votes,
 };
 
 /// What the first trust file pins.
@@ -16,6 +14,8 @@ pub struct TrustAnchor {
     pub deployment_id: Digest,
     /// The keys that authorize the genesis.
     pub authorities: Authorities,
+    /// The key that signs device credentials.
+    pub enrolment_key: PublicKey,
 }
 
 /// Links whose signatures and order have been verified from a [`TrustAnchor`].
@@ -27,9 +27,11 @@ pub struct LinkChain {
 
 /// The replica votes that a link, and the first state under it, must have.
 #[derive(Clone, Debug)]
-pub(crate) struct RequiredSigners {
-    pub(crate) keys: Vec<Option<PublicKey>>,
-    pub(crate) count: usize,
+pub struct RequiredSigners {
+    /// The voting keys that count, by replica index.
+    pub keys: Vec<Option<PublicKey>>,
+    /// The number of votes.
+    pub count: usize,
 }
 
 impl LinkChain {
@@ -41,6 +43,11 @@ impl LinkChain {
         }
     }
 
+    /// What the chain was verified from.
+    pub fn anchor(&self) -> &TrustAnchor {
+        &self.anchor
+    }
+
     /// The links, from the genesis.
     pub fn links(&self) -> &[SignedLink] {
         &self.links
@@ -49,11 +56,12 @@ impl LinkChain {
     /// Returns the chain of `links`, if it may replace this one: it is equal or an extension, or it
     /// has a higher `recovery_count` and contains every roster change of this one.
     pub fn verify_replacement(&self, links: &[SignedLink]) -> Result<Self, ChainError> {
-        let common_count = self.count_common_links(links);
+        let common_count = count_common_links(&self.links, links);
         // The held copies have verified signatures, which those in `links` may lack.
         let mut chain = self.to_prefix(common_count);
         for (link_index, signed) in links.iter().enumerate().skip(common_count) {
             let signers = chain.verify_proposal(&signed.link.proposal, &signed.owner_votes)?;
+            chain.check_boundaries(&signed.link)?;
             verify_votes(
                 &signed.replica_votes,
                 &signed.link,
@@ -63,42 +71,32 @@ impl LinkChain {
             .map_err(|source| ChainError::InvalidReplicaVotes { link_index, source })?;
             chain.links.push(signed.clone());
         }
-        match links.last() {
-            _ if common_count == self.links.len() => {}
-            Some(last) if common_count < links.len() => {
-                self.check_fork(common_count, last.link.proposal.recovery_count)?;
-            }
-            _ => return Err(ChainError::Truncated),
-        }
+        check_replacement(&self.links, links)?;
         Ok(chain)
     }
 
-    pub(crate) fn count_common_links(&self, links: &[SignedLink]) -> usize {
-        (self.links.iter().zip(links))
-            .take_while(|(held, other)| held.link == other.link)
-            .count()
-    }
-
-    /// Checks that a chain with `recovery_count` may drop this one's links from `link_index` on.
-    pub(crate) fn check_fork(
+    /// Checks that a recovery with `recovery_count` that follows `links` could replace this chain.
+    pub fn check_recovery_base(
         &self,
-        link_index: usize,
+        links: &[SignedLink],
         recovery_count: u32,
     ) -> Result<(), ChainError> {
-        let mut dropped = (self.links.iter().skip(link_index)).map(|signed| &signed.link.proposal);
-        if dropped
-            .clone()
-            .any(|held| held.recovery_count >= recovery_count)
-        {
-            return Err(ChainError::Forked { link_index });
-        }
-        if dropped.any(|held| held.kind == LinkKind::RosterChange) {
-            return Err(ChainError::OmitsRosterChange);
-        }
-        Ok(())
+        check_fork(
+            &self.links,
+            count_common_links(&self.links, links),
+            recovery_count,
+        )
     }
 
-    pub(crate) fn to_prefix(&self, link_count: usize) -> Self {
+    /// Checks that the boundaries of `link` may follow those of the last link.
+    pub fn check_boundaries(&self, link: &Link) -> Result<(), ChainError> {
+        let link_index = self.links.len();
+        (link.has_valid_boundaries(self.links.last().map(|signed| &signed.link)))
+            .then_some(())
+            .ok_or(ChainError::InvalidBoundary { link_index })
+    }
+
+    fn to_prefix(&self, link_count: usize) -> Self {
         Self {
             anchor: self.anchor.clone(),
             links: self.links.iter().take(link_count).cloned().collect(),
@@ -106,7 +104,7 @@ impl LinkChain {
     }
 
     /// Checks that `proposal` may follow the last link, and that two owners signed it.
-    pub(crate) fn verify_proposal(
+    pub fn verify_proposal(
         &self,
         proposal: &LinkProposal,
         owner_votes: &[Vote],
@@ -119,16 +117,21 @@ impl LinkChain {
         let current = self.get_signing_authorities(link_index);
         verify_votes(owner_votes, proposal, &current.owner_keys, OWNER_THRESHOLD)
             .map_err(|source| ChainError::InvalidOwnerVotes { link_index, source })?;
-        let (replica_set, next_set) = (current.validate()?, proposal.authorities.validate()?);
+        let (replica_set, roster) = (current.validate()?, &proposal.roster);
+        roster.validate()?;
         let is_allowed = match (&proposal.kind, last.map(|link| &link.proposal)) {
-            (LinkKind::Genesis { .. }, None) => proposal.authorities == *current,
+            (LinkKind::Genesis(_), None) => {
+                roster.authorities == *current
+                    && roster.deployment_id == self.anchor.deployment_id
+                    && roster.enrolment_key == self.anchor.enrolment_key
+            }
             (LinkKind::RosterChange, Some(last)) => {
-                proposal.recovery_count == last.recovery_count && next_set >= replica_set
+                last.roster.list_new_indexes(roster)?;
+                proposal.recovery_count == last.recovery_count
             }
             (LinkKind::Recovery { absent_indexes, .. }, Some(last)) => {
                 proposal.recovery_count > last.recovery_count
-                    && (proposal.roster_digest, &proposal.authorities)
-                        == (last.roster_digest, current)
+                    && *roster == last.roster
                     && absent_indexes.len() <= replica_set.spare_count()
                     && absent_indexes.is_sorted_by(|left, right| left < right)
                     && (absent_indexes.iter()).all(|&index| index < replica_set.replica_count())
@@ -142,7 +145,7 @@ impl LinkChain {
     }
 
     /// Lists who must sign `proposal` at `link_index`, which is at most the number of links.
-    pub(crate) fn list_signers(
+    pub fn list_signers(
         &self,
         link_index: usize,
         proposal: &LinkProposal,
@@ -154,43 +157,53 @@ impl LinkChain {
             .collect();
         let count = match proposal.kind {
             LinkKind::RosterChange => replica_set.quorum_size(),
-            LinkKind::Genesis { .. } | LinkKind::Recovery { .. } => keys.iter().flatten().count(),
+            LinkKind::Genesis(_) | LinkKind::Recovery { .. } => keys.iter().flatten().count(),
         };
         Ok(RequiredSigners { keys, count })
     }
 
-    /// Returns the index of the link that `certificate` names.
-    pub(crate) fn find_link(
-        &self,
-        certificate: &OutcomeCertificate,
-    ) -> Result<usize, OutcomeError> {
-        (self.links.iter())
-            .rposition(|signed| signed.link.digest() == certificate.statement.link_digest)
-            .ok_or(OutcomeError::UnknownLink)
-    }
-
-    /// Checks that a quorum of the link that `certificate` names signed it.
-    pub(crate) fn verify_outcome_votes(
-        &self,
-        certificate: &OutcomeCertificate,
-    ) -> Result<(), OutcomeError> {
-        let link = &self.links[self.find_link(certificate)?].link;
-        let keys = &link.proposal.authorities.voting_keys;
-        let replica_set = ReplicaSet::from_count(keys.len()).expect("the link was verified");
-        let OutcomeCertificate { statement, votes } = certificate;
-        Ok(verify_votes(
-            votes,
-            statement,
-            keys,
-            replica_set.quorum_size(),
-        )?)
-    }
-
     fn get_signing_authorities(&self, link_index: usize) -> &Authorities {
         (self.links[..link_index].last()).map_or(&self.anchor.authorities, |signed| {
-            &signed.link.proposal.authorities
+            &signed.link.proposal.roster.authorities
         })
     }
+}
+
+/// Checks that `offered` may replace `held`. The signatures of both must be verified.
+pub(crate) fn check_replacement(
+    held: &[SignedLink],
+    offered: &[SignedLink],
+) -> Result<(), ChainError> {
+    let common_count = count_common_links(held, offered);
+    match offered.last() {
+        _ if common_count == held.len() => Ok(()),
+        Some(last) if common_count < offered.len() => {
+            check_fork(held, common_count, last.link.proposal.recovery_count)
+        }
+        _ => Err(ChainError::Truncated),
+    }
+}
+
+fn count_common_links(held: &[SignedLink], offered: &[SignedLink]) -> usize {
+    (held.iter().zip(offered))
+        .take_while(|(held, offered)| held.link == offered.link)
+        .count()
+}
+
+/// Checks that a chain with `recovery_count` may drop the links of `held` from `link_index` on.
+fn check_fork(
+    held: &[SignedLink],
+    link_index: usize,
+    recovery_count: u32,
+) -> Result<(), ChainError> {
+    let mut dropped = (held.iter().skip(link_index)).map(|signed| &signed.link.proposal);
+    if (dropped.clone()).any(|held| held.recovery_count >= recovery_count) {
+        return Err(ChainError::Forked { link_index });
+    }
+    if dropped.any(|held| held.kind == LinkKind::RosterChange) {
+        return Err(ChainError::OmitsRosterChange);
+    }
+    Ok(())
 }
 
 /// Why a list of links was rejected.
@@ -213,8 +226,10 @@ pub enum ChainError {
         "the kind of link {link_index} forbids its position, recovery_count, keys or absent_indexes"
     )]
     InvalidProposal { link_index: usize },
-    #[error("a link's keys are invalid: {0}")]
-    InvalidAuthorities(#[from] RosterError),
+    #[error("a boundary of link {link_index} decreases, or skips rounds that its kind may not")]
+    InvalidBoundary { link_index: usize },
+    #[error("a link's roster is invalid: {0}")]
+    InvalidRoster(#[from] RosterError),
     #[error("the chain lacks the last links of the held chain")]
     Truncated,
     #[error(

@@ -1,6 +1,4 @@
-//! The published sum's one encoding: two's complement, packed at the least width that fits.
-//!
-//! Real sums are far smaller than the worst case, so this saves every device download time.
+//! The sum's encoding in versions 1 and 2: two's complement, packed at the least width that fits.
 
 use crate::DecodeError;
 use crate::codec::{HEADER_SIZE, encode, strip_header};

@@ -1,0 +1,172 @@
+//! One replica's check of a batch of uploads. It needs no state but its keys.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_crypto::{BatchVerifier, ExpandedProof, RoundParameters, SeedChecker};
+
+use crate::batch::{check_batch_size, hash_row_sums};
+use crate::upload::decode_proof;
+use crate::{
+    BatchError, BatchStatement, CertificateError, Digest, Hashable, Round, RoundSecretKey,
+    SigningKey, Task, UploadError, UploadView, ViewError, Vote,
+};
+
+/// What a replica needs to vote on the uploads of one round and model.
+#[derive(Clone, Copy)]
+pub struct BatchSigner<'a> {
+    /// The round, with its model.
+    pub round: &'a Round,
+    /// The replica's latest link.
+    pub link_digest: Digest,
+    /// The replica's index.
+    pub replica_index: u8,
+    /// Its private key for the round.
+    pub round_key: &'a RoundSecretKey,
+    /// Its voting key.
+    pub voting_key: &'a SigningKey,
+    /// Its private weights for [`Round::to_parameters`].
+    pub seed_checker: &'a SeedChecker,
+}
+
+impl BatchSigner<'_> {
+    /// Rejects single `uploads`, and votes on the rest. With `verifies_proofs` it votes as a verifier.
+    pub fn sign_batch(
+        &self,
+        uploads: &[UploadView],
+        verifies_proofs: bool,
+    ) -> Result<BatchReply, BatchError> {
+        check_batch_size(uploads.len())?;
+        let (round, parameters) = (self.round, self.round.to_parameters());
+        if self.replica_index >= round.seed_count() {
+            let seed_count = round.seed_count();
+            return Err(BatchError::IndexWithoutSeeds { seed_count });
+        }
+        let entries = Vec::from_iter(uploads.iter().map(|upload| upload.member.entry));
+        let are_entries_valid = round.validate_entries(&entries).is_ok();
+        let mut verifier = verifies_proofs
+            .then(|| BatchVerifier::new(&parameters))
+            .transpose()?;
+        let (mut device_ids, mut accepted_indexes, mut rejections) =
+            (BTreeSet::new(), Vec::new(), Vec::new());
+        for (upload, index) in uploads.iter().zip(0_u8..) {
+            let entry = &upload.member.entry;
+            let is_entry_valid = (are_entries_valid || round.validate_entry(entry).is_ok())
+                && device_ids.insert(entry.device_id());
+            let verdict = match is_entry_valid {
+                true => self.check_seeds(&parameters, upload),
+                false => Err(UploadRejection::Entry),
+            };
+            match verdict {
+                Ok(proof) => {
+                    verifier
+                        .iter_mut()
+                        .for_each(|verifier| verifier.add_proof(&proof));
+                    accepted_indexes.push(index);
+                }
+                Err(rejection) => rejections.push((index, rejection)),
+            }
+        }
+        let verdict = verifier.map(BatchVerifier::finalize);
+        for &position in verdict
+            .iter()
+            .flat_map(|verdict| &verdict.invalid_indexes)
+            .rev()
+        {
+            rejections.push((accepted_indexes.remove(position), UploadRejection::Proof));
+        }
+        rejections.sort_unstable_by_key(|&(index, _)| index);
+
+        let has_members = !accepted_indexes.is_empty();
+        let row_sums = verdict
+            .filter(|_| has_members)
+            .map(|verdict| verdict.row_sums.to_bytes());
+        let accepted_entries = accepted_indexes
+            .iter()
+            .map(|&index| &entries[usize::from(index)]);
+        let linked = BatchStatement::new(round, accepted_entries)
+            .to_linked(self.link_digest, row_sums.as_deref().map(hash_row_sums));
+        Ok(BatchReply {
+            link_digest: self.link_digest,
+            rejections,
+            vote: has_members.then(|| Vote::sign(&linked, self.replica_index, self.voting_key)),
+            row_sums,
+        })
+    }
+
+    fn check_seeds(
+        &self,
+        parameters: &RoundParameters,
+        upload: &UploadView,
+    ) -> Result<ExpandedProof, UploadRejection> {
+        let member = &upload.member;
+        let (proof, _) = decode_proof(
+            parameters,
+            &member.entry,
+            member.envelopes_digest,
+            &upload.proof,
+        )
+        .map_err(|error| match error {
+            UploadError::Damaged => UploadRejection::Damaged,
+            UploadError::Invalid(_) => UploadRejection::Proof,
+        })?;
+        let seeds = (member.open_seeds(self.round, self.replica_index, self.round_key)).map_err(
+            |error| match error {
+                ViewError::Damaged => UploadRejection::Damaged,
+                ViewError::Envelope => UploadRejection::Envelope,
+            },
+        )?;
+        let proof = ExpandedProof::new(proof);
+        match (self.seed_checker.check_seeds(&proof, &seeds)).map_err(UploadError::from) {
+            Ok(()) => Ok(proof),
+            Err(UploadError::Damaged) => Err(UploadRejection::Damaged),
+            Err(UploadError::Invalid(_)) => Err(UploadRejection::Seeds),
+        }
+    }
+}
+
+/// One replica's verdict on a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchReply {
+    /// The link that the vote names.
+    pub link_digest: Digest,
+    /// The rejected uploads, by ascending index in the request.
+    pub rejections: Vec<(u8, UploadRejection)>,
+    /// The vote on the other uploads, if there are any.
+    pub vote: Option<Vote>,
+    /// The encoded sums of their row commitments, from a verifier that votes.
+    pub row_sums: Option<Vec<u8>>,
+}
+
+impl BatchReply {
+    /// Checks that the reply has a vote on `statement` by a replica of its link, which `task` must have.
+    pub fn verify(&self, task: &Task, statement: &BatchStatement) -> Result<(), BatchError> {
+        let signed = (task.links().iter())
+            .rfind(|signed| signed.link.digest() == self.link_digest)
+            .ok_or(CertificateError::UnknownLink)?;
+        let linked = statement.to_linked(
+            self.link_digest,
+            self.row_sums.as_deref().map(hash_row_sums),
+        );
+        let vote = self.vote.ok_or(BatchError::Size(0))?;
+        Ok(vote.verify(
+            &linked,
+            &signed.link.proposal.roster.authorities.voting_keys,
+        )?)
+    }
+}
+
+/// Why one replica does not vote for an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum UploadRejection {
+    /// The entry is invalid, or an earlier upload of the batch has its device.
+    Entry,
+    /// The header or the proof is not what the entry signed. That is the sender's fault.
+    Damaged,
+    /// The proof is malformed or false.
+    Proof,
+    /// The seeds are the header's, but contradict the proof.
+    Seeds,
+    /// The envelope is missing, does not open, or has other seeds. Two other replicas can repair it.
+    Envelope,
+}
