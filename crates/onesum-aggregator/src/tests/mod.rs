@@ -17,6 +17,7 @@ mod halts;
 mod harness;
 mod imports;
 mod interference;
+mod joins;
 mod ledger_marks;
 mod ledger_view;
 mod links;
