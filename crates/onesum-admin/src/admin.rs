@@ -45,7 +45,9 @@ impl Admin {
     /// Returns the trust with the ledger's chain. Fails if the ledger belongs to another task.
     pub async fn read_trust(&self) -> Result<Trust> {
         let head = self.find_head().await?;
-        Ok(Trust::clone(head.as_ref().map_or(&self.trust, |head| &head.trust)))
+        Ok(Trust::clone(
+            head.as_ref().map_or(&self.trust, |head| &head.trust),
+        ))
     }
 
     /// Returns the ledger's id, as `onesum activate` takes it.

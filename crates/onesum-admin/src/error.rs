@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use onesum_protocol::{MigrationRequired, DecodeError, EpochError, PublicKey, RosterError, RoundNumber};
+use onesum_protocol::{
+    DecodeError, EpochError, MigrationRequired, PublicKey, RosterError, RoundNumber,
+};
 use onesum_quorum::{QuorumError, ReplicaError};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{
@@ -31,12 +33,17 @@ pub enum AdminError {
     UnknownOwnerKey(PublicKey),
     #[error("the new roster is invalid: {0}")]
     InvalidRoster(RosterError),
-    #[error("the ledger has gained another link since this request was signed; repeat this command")]
+    #[error(
+        "the ledger has gained another link since this request was signed; repeat this command"
+    )]
     OutdatedRequest,
     #[error(
         "absent_indexes must be at most {spare_count} distinct indexes below {replica_count}, and empty for a genesis, which needs every replica"
     )]
-    InvalidAbsentIndexes { spare_count: usize, replica_count: u8 },
+    InvalidAbsentIndexes {
+        spare_count: usize,
+        replica_count: u8,
+    },
     #[error("cannot use the storage plan {path}: {reason}")]
     Plan { path: PathBuf, reason: String },
     #[error("the storage plan lists {0} twice")]

@@ -62,7 +62,8 @@ impl Admin {
             (target.write_label(map.get_label(store), LabelCondition::Empty)).await?;
         }
         self.get_stores().write_map(&map).await?;
-        let start = build_ledger_start(self.get_root_task(), &map, Some(&plan.genesis)).delete(PENDING_ID_KEY);
+        let start = build_ledger_start(self.get_root_task(), &map, Some(&plan.genesis))
+            .delete(PENDING_ID_KEY);
         match ledger.commit(start).await? {
             CommitStatus::Applied(_) => Ok(FormatStatus::Formatted),
             CommitStatus::Conflict => compare_with_plan(&self.read_map().await?, plan),

@@ -36,15 +36,18 @@ impl ReplicaInspection {
 
     /// Lists the replies, each with its replica index.
     pub fn list_records(&self) -> impl Iterator<Item = (u8, &ReplicaRecords)> {
-        ((0..).zip(&self.results)).filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
+        ((0..).zip(&self.results))
+            .filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
     }
 }
 
 pub(crate) fn select_latest<'a>(
     states: impl Iterator<Item = &'a VerifiedState>,
 ) -> Option<&'a VerifiedState> {
-    states.reduce(|latest, other| match other.state().is_later_than(latest.state()) {
-        true => other,
-        false => latest,
-    })
+    states.reduce(
+        |latest, other| match other.state().is_later_than(latest.state()) {
+            true => other,
+            false => latest,
+        },
+    )
 }

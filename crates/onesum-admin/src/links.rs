@@ -31,7 +31,9 @@ impl Admin {
             match complete_pending_link(self.get_ledger(), &trust, &quorum, &head).await {
                 Ok(()) if Instant::now() >= deadline => return Err(StateError::LinkPending.into()),
                 Ok(()) => {}
-                Err(StateError::Quorum(_)) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+                Err(StateError::Quorum(_)) if Instant::now() < deadline => {
+                    sleep(RETRY_INTERVAL).await
+                }
                 Err(error) => return Err(error.into()),
             }
         }
@@ -55,7 +57,11 @@ impl VerifiedLedger<'_> {
         }
         roster.validate().map_err(AdminError::InvalidRoster)?;
         let owners = index_owner_keys(current, owner_keys)?;
-        Ok(Some(LinkRequest::sign_roster_change(state.state(), roster, owners)))
+        Ok(Some(LinkRequest::sign_roster_change(
+            state.state(),
+            roster,
+            owners,
+        )))
     }
 
     /// Makes the roster change `request` the pending link, in place of any other. The leading aggregator

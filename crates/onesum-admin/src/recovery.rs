@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_protocol::{
-    Digest, EpochChain, Hashable, OWNER_THRESHOLD, ROUNDS_PER_RECOVERY, SigningKey, Trust, Version, Witness,
-    generate_secret,
+    Digest, EpochChain, Hashable, OWNER_THRESHOLD, ROUNDS_PER_RECOVERY, SigningKey, Trust, Version,
+    Witness, generate_secret,
 };
 use onesum_quorum::{CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
 use onesum_state::ledger::{Head, begins_epoch, compute_epoch_digest};
@@ -106,26 +106,34 @@ impl Admin {
         let requests = Vec::from_iter(head.links.pending.iter().chain(known_request));
         let recorded = read_log_state(self.get_ledger()).await?;
         let (anchor, held_chain) = (head.trust.to_anchor()?, head.trust.task.to_chain());
-        let known_states: Vec<_> = (requests.iter().filter_map(|request| find_base_state(request)))
-            .chain(recorded.as_ref().map(|record| &record.value))
-            .filter_map(|certified| VerifiedState::verify(&anchor, certified).ok())
-            .collect();
+        let known_states: Vec<_> = (requests
+            .iter()
+            .filter_map(|request| find_base_state(request)))
+        .chain(recorded.as_ref().map(|record| &record.value))
+        .filter_map(|certified| VerifiedState::verify(&anchor, certified).ok())
+        .collect();
         // A fork would turn the ledger's published rounds into a gap, but a replica accepts no earlier state.
         let continues_ledger = |state: &&VerifiedState| {
             let mut links = state.chain().links().iter().map(|signed| &signed.link);
             (held_chain.links().last()).is_none_or(|last| links.any(|link| *link == last.link))
         };
-        let preferred = (known_states.iter().filter(continues_ledger)).chain(inspection.find_latest_state());
+        let preferred =
+            (known_states.iter().filter(continues_ledger)).chain(inspection.find_latest_state());
         let base_state = select_latest(preferred).or(select_latest(known_states.iter()));
 
         let witness = head.merge_witnesses().unwrap_or_default();
         let known_count = (known_states.iter().chain(inspection.find_latest_state()))
             .map(|state| state.state().recovery_count)
-            .chain(requests.iter().map(|request| request.to_proposal().recovery_count))
+            .chain(
+                requests
+                    .iter()
+                    .map(|request| request.to_proposal().recovery_count),
+            )
             .chain([count_witnessed_recoveries(&witness)])
             .fold(head.trust.task.recovery_count(), u32::max);
         let absent_indexes = Vec::from_iter(BTreeSet::from_iter(absent_indexes.iter().copied()));
-        let replica_set = base_state.map_or(head.trust.task.replica_set(), VerifiedState::replica_set);
+        let replica_set =
+            base_state.map_or(head.trust.task.replica_set(), VerifiedState::replica_set);
         if absent_indexes.len() > base_state.map_or(0, |_| replica_set.spare_count())
             || absent_indexes.last() >= Some(&replica_set.replica_count())
         {
@@ -143,10 +151,17 @@ impl Admin {
                 };
                 (base, state.state().roster.clone())
             }
-            None => (plan_genesis(&head, &requests, &witness)?, head.trust.to_roster()?),
+            None => (
+                plan_genesis(&head, &requests, &witness)?,
+                head.trust.to_roster()?,
+            ),
         };
         let owners = index_owner_keys(&roster, owner_keys)?;
-        Ok(LinkRequest::sign_recovery(base, known_count.saturating_add(1), owners))
+        Ok(LinkRequest::sign_recovery(
+            base,
+            known_count.saturating_add(1),
+            owners,
+        ))
     }
 
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
@@ -170,7 +185,8 @@ impl Admin {
             if head.links.epoch_digest == proposal.digest() {
                 return Ok(Arc::unwrap_or_clone(head.map.value));
             }
-            if !begins_epoch(&proposal) || proposal.recovery_count <= head.links.count_recoveries() {
+            if !begins_epoch(&proposal) || proposal.recovery_count <= head.links.count_recoveries()
+            {
                 return Err(AdminError::OutdatedRequest);
             }
             let latest = match has_mark {
@@ -240,7 +256,8 @@ fn find_base_state(request: &LinkRequest) -> Option<&CertifiedState> {
 fn count_witnessed_recoveries(witness: &Witness) -> u32 {
     let last_round = witness.find_last_round().map_or(0, |round| round.0);
     let round_count = last_round.saturating_sub(1) / ROUNDS_PER_RECOVERY;
-    let link_counts = (witness.epochs.links().iter()).map(|signed| signed.link.proposal.recovery_count);
+    let link_counts =
+        (witness.epochs.links().iter()).map(|signed| signed.link.proposal.recovery_count);
     link_counts.fold(round_count.try_into().unwrap_or(u32::MAX), u32::max)
 }
 
@@ -271,7 +288,11 @@ fn plan_genesis(head: &Head, requests: &[&LinkRequest], witness: &Witness) -> Re
     let next_round = last_outcome.map(|last| last.statement.round().next());
     let first_round = trust.task.parameters().first_round;
     let first_round = next_round.map_or(first_round, |round| round.max(first_round));
-    Ok(RecoveryBase::for_migration(&trust, last_outcome.cloned(), first_round)?)
+    Ok(RecoveryBase::for_migration(
+        &trust,
+        last_outcome.cloned(),
+        first_round,
+    )?)
 }
 
 /// Returns the cluster id that the recovery which began the epoch `epoch_digest` gave the storage.

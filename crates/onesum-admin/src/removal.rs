@@ -108,7 +108,8 @@ impl VerifiedLedger<'_> {
             retention.is_expired(outcome.round())
                 || list_result_names(outcome).all(|name| names.contains(&name))
         };
-        let outcomes = (certificates.iter()).filter_map(|certificate| certificate.verify(task).ok());
+        let outcomes =
+            (certificates.iter()).filter_map(|certificate| certificate.verify(task).ok());
         complete.extend(outcomes.filter(has_files).map(Outcome::round));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {

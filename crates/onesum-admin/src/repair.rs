@@ -83,7 +83,10 @@ impl VerifiedLedger<'_> {
     }
 
     /// Lists the checkpoints, batches and envelopes that the rounds without an outcome need.
-    async fn list_unfinished_blobs(&self, store: &CheckpointStore) -> Result<Vec<CheckpointLocation>> {
+    async fn list_unfinished_blobs(
+        &self,
+        store: &CheckpointStore,
+    ) -> Result<Vec<CheckpointLocation>> {
         let head = self.read_head().await?;
         let (max_clients, mut locations) = (self.get_task().parameters().max_clients, Vec::new());
         // No round past the lookahead has been announced, so none has members.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use onesum_protocol::{DeviceId, Task};
 use onesum_state::StateError;
 use onesum_state::ledger::{
-    CommandHistory, DecisionVersion, Decisions, Head, compute_epoch_ordinal, has_uncounted_merge, merge_decisions,
-    read_decisions, read_latest_version, read_shards, run_transaction, set_uncounted_merge,
-    write_command,
+    CommandHistory, DecisionVersion, Decisions, Head, compute_epoch_ordinal, has_uncounted_merge,
+    merge_decisions, read_decisions, read_latest_version, read_shards, run_transaction,
+    set_uncounted_merge, write_command,
 };
 use onesum_state::recovery::{LedgerMarks, LedgerSummary};
 use onesum_storage::CommitStatus;
@@ -103,7 +103,8 @@ impl Admin {
         if device_ids.is_empty() {
             return Ok(());
         }
-        let choose_version = |latest| self.choose_version(&marks.trust.get().task, latest, commands);
+        let choose_version =
+            |latest| self.choose_version(&marks.trust.get().task, latest, commands);
         Ok(write_command(self.get_ledger(), device_ids, is_revoked, choose_version).await?)
     }
 

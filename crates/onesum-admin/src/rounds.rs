@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{RoundNumber};
+use onesum_protocol::RoundNumber;
 use onesum_state::StateError;
 use onesum_state::ledger::{Clock, Head, compute_duration_after_close, run_transaction};
 use onesum_storage::CommitStatus;

@@ -230,6 +230,12 @@ pub struct Status {
     /// The number of epochs after the trust file's task.
     #[serde(default)]
     pub epoch: u64,
+    /// The number of joins, roster changes and recoveries since the genesis, once a replica has answered.
+    #[serde(default)]
+    pub log_epoch: Option<u64>,
+    /// Whether the replicas have yet to sign a genesis, recovery or roster change that the ledger holds.
+    #[serde(default)]
+    pub has_pending_link: bool,
     /// The version of the cluster map, once the aggregator has read the ledger.
     #[serde(default)]
     pub map_version: Option<u64>,
@@ -294,14 +300,28 @@ pub struct OutcomeStatus {
 /// An enclave replica in a [`Status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    /// Why the replica cannot vote, or `None` if it can.
+    /// Why the replica is not healthy, or `None` if it is.
     pub error: Option<String>,
+    /// Its role in the log, unless it did not answer or has yet to catch up.
+    pub membership: Option<Membership>,
     /// The first round whose outcome the replica does not hold.
     pub next_round: Option<RoundNumber>,
     /// The enclave process's peak resident memory, as its launcher reports it.
     pub peak_memory_bytes: Option<u64>,
-    /// How often the replica has given the ratchet to one that started empty.
-    pub ratchet_export_count: Option<u64>,
+}
+
+/// A replica's role in the decision log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// It votes, and can open the seeds of every unfinished round.
+    Member,
+    /// It has joined and votes, but the leader has yet to repair its seeds.
+    Repairing,
+    /// It has started empty, and has yet to join.
+    Outsider,
+    /// Another process has joined at its index.
+    Replaced,
 }
 
 /// A blob store or an etcd member in a [`Status`].

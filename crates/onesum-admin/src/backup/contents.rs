@@ -118,7 +118,8 @@ impl Contents {
         retention: &SavedRetention,
     ) -> BTreeSet<RoundNumber> {
         let rounds = self.list_outcomes(task).map(Outcome::round);
-        let epochs = BTreeMap::from_iter(rounds.map(|one| (one, task.for_round(one).epoch_digest())));
+        let epochs =
+            BTreeMap::from_iter(rounds.map(|one| (one, task.for_round(one).epoch_digest())));
         let has_expired = |round: &RoundNumber| {
             (retention.find_expiry_in_gap(task, *round))
                 .is_some_and(|expiry_round| epochs.get(&expiry_round) == epochs.get(round))

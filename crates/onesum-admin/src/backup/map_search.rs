@@ -132,7 +132,12 @@ impl Admin {
     ) -> ClusterMap {
         let mut maps = self.survey_stores(Some(own), &[]).await.maps;
         for volume in local_volumes {
-            maps.extend(run_volume_call(read_maps(&**volume)).await.into_iter().flatten());
+            maps.extend(
+                run_volume_call(read_maps(&**volume))
+                    .await
+                    .into_iter()
+                    .flatten(),
+            );
         }
         (maps.into_iter())
             .filter(|map| map.cluster_id == own.cluster_id || share_volume(map, own))

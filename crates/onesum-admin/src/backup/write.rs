@@ -80,10 +80,7 @@ impl VerifiedLedger<'_> {
     }
 
     /// Returns the manifest of `backup` with the ledger's current records.
-    async fn build_manifest(
-        &self,
-        backup: &BackupDirectory,
-    ) -> Result<BackupManifest> {
+    async fn build_manifest(&self, backup: &BackupDirectory) -> Result<BackupManifest> {
         let (head, marks) = (self.fetch_head().await?, &self.marks);
         // Fetched after the head, so that it has that head's outcome.
         let log_state = marks.quorum.fetch_state().await?;

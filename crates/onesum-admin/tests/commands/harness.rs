@@ -41,7 +41,8 @@ pub fn build_plan() -> StoragePlan {
     StoragePlan {
         round_seconds: 60,
         retained_rounds: 100,
-        genesis: TestReplicas::without_genesis(4, |parameters| parameters.dimension = 1).sign_genesis(),
+        genesis: TestReplicas::without_genesis(4, |parameters| parameters.dimension = 1)
+            .sign_genesis(),
         stores: (0..4).map(build_store).collect(),
     }
 }
@@ -123,11 +124,7 @@ impl Deployment {
             StdRng::seed_from_u64(0),
             Arc::new(Duration::default),
         );
-        Admin::new(
-            dependencies,
-            trust,
-            fixture.receipt_key.clone(),
-        )
+        Admin::new(dependencies, trust, fixture.receipt_key.clone())
     }
 
     pub fn get_disk(&self, name: impl ToString) -> MemoryBackend {
@@ -208,7 +205,12 @@ impl Deployment {
     /// Returns the map, after checking that the ledger, three replicas and every store agree on it.
     pub async fn read_agreed_map(&self) -> ClusterMap {
         let map = self.connect().read_map().await.unwrap();
-        let states = Quorum::with_links(self.connect().read_trust().await.unwrap(), self.enclave.to_links()).probe_replicas().await;
+        let states = Quorum::with_links(
+            self.connect().read_trust().await.unwrap(),
+            self.enclave.to_links(),
+        )
+        .probe_replicas()
+        .await;
         let marks = states
             .into_iter()
             .filter_map(|state| state.ok()?.ledger_mark);

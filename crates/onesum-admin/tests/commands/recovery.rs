@@ -29,11 +29,15 @@ async fn a_recovery_on_an_old_ledger_continues_the_latest_map_of_the_stores() {
     lose_replicas(&deployment);
     deployment.ledger.restore_snapshot(&snapshot);
     let recovered = deployment.recover().await;
-    assert_eq!((recovered.task, recovered.stores), (latest.task, latest.stores));
+    assert_eq!(
+        (recovered.task, recovered.stores),
+        (latest.task, latest.stores)
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_after_the_loss_of_the_ledger_and_every_replica_extends_the_chain_of_the_backup() {
+async fn a_recovery_after_the_loss_of_the_ledger_and_every_replica_extends_the_chain_of_the_backup()
+{
     let (mut deployment, directory) = (Deployment::start().await, tempfile::tempdir().unwrap());
     deployment.recover().await;
     let (admin, owner_keys) = (deployment.connect(), &deployment.enclave.fixture.owner_keys);
@@ -46,7 +50,10 @@ async fn a_recovery_after_the_loss_of_the_ledger_and_every_replica_extends_the_c
     ledger.begin_roster_change(&request).await.unwrap();
     let saved = admin.complete_link().await.unwrap().task;
     let ledger = admin.verify_ledger().await.unwrap();
-    (ledger.write_backup(directory.path(), ResultRetention::All).await).unwrap();
+    (ledger
+        .write_backup(directory.path(), ResultRetention::All)
+        .await)
+        .unwrap();
 
     lose_replicas(&deployment);
     deployment.lose_ledger();
@@ -62,7 +69,10 @@ async fn a_recovery_after_the_loss_of_the_ledger_and_every_replica_extends_the_c
     assert_eq!((task.recovery_count(), task.links().len()), (2, 4));
     assert_eq!(&task.links()[..3], saved.links());
     assert_eq!(deployment.restore().await.unwrap().replaced_ledger_id, None);
-    assert_eq!(deployment.read_agreed_map().await.ledger_id, deployment.ledger.read_id().await.unwrap());
+    assert_eq!(
+        deployment.read_agreed_map().await.ledger_id,
+        deployment.ledger.read_id().await.unwrap()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,14 +94,27 @@ async fn a_request_with_a_foreign_key_too_many_absent_replicas_or_a_used_count_i
     let (admin, fixture) = (deployment.connect(), &deployment.enclave.fixture);
     let inspection = admin.inspect_replicas().await.unwrap();
     let [first, second, _] = &fixture.owner_keys;
-    let result = admin.sign_recovery([first, &fixture.trainer_key], None, &inspection, &[]).await;
-    assert!(matches!(result, Err(AdminError::UnknownOwnerKey(_))), "{result:?}");
+    let result = admin
+        .sign_recovery([first, &fixture.trainer_key], None, &inspection, &[])
+        .await;
+    assert!(
+        matches!(result, Err(AdminError::UnknownOwnerKey(_))),
+        "{result:?}"
+    );
     for absent_indexes in [&[0, 1][..], &[4]] {
-        let result = admin.sign_recovery([first, second], None, &inspection, absent_indexes).await;
-        assert!(matches!(result, Err(AdminError::InvalidAbsentIndexes { .. })), "{result:?}");
+        let result = admin
+            .sign_recovery([first, second], None, &inspection, absent_indexes)
+            .await;
+        assert!(
+            matches!(result, Err(AdminError::InvalidAbsentIndexes { .. })),
+            "{result:?}"
+        );
     }
     let superseded = deployment.permit_recovery().await;
     deployment.recover().await;
     let result = admin.begin_recovery(&superseded, &[]).await;
-    assert!(matches!(result, Err(AdminError::OutdatedRequest)), "{result:?}");
+    assert!(
+        matches!(result, Err(AdminError::OutdatedRequest)),
+        "{result:?}"
+    );
 }

@@ -161,7 +161,11 @@ pub(super) fn collect_gauges(
             "onesum_replica_member",
             "Whether an enclave replica answers as a member of the log, and so can vote.",
             &labels,
-            matches!(replica.membership, Some(Membership::Member | Membership::Repairing)).into(),
+            matches!(
+                replica.membership,
+                Some(Membership::Member | Membership::Repairing)
+            )
+            .into(),
         );
     }
     for (index, member) in status.ledger_members.iter().enumerate() {

@@ -50,7 +50,10 @@ async fn a_halt_survives_a_restore_of_the_ledger() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_of_an_archived_round_halts_only_if_it_differs() {
-    for build_witness in [|fixture: &Fixture| witness_outcome(fixture, 1), witness_other_descriptor] {
+    for build_witness in [
+        |fixture: &Fixture| witness_outcome(fixture, 1),
+        witness_other_descriptor,
+    ] {
         let cluster = Cluster::new(1);
         let witness = build_witness(&cluster.enclave.fixture);
         let node = cluster.start_node().await;
@@ -82,13 +85,17 @@ async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_o
     for is_ledger_reverted in [false, true] {
         let cluster = Cluster::new(1);
         let (idle_link_count, node) = (cluster.count_replica_links(), cluster.start_node().await);
-        let (snapshot, disks) = (cluster.ledger.create_snapshot(), cluster.take_replica_snapshots());
+        let (snapshot, disks) = (
+            cluster.ledger.create_snapshot(),
+            cluster.take_replica_snapshots(),
+        );
         for _ in 0..2 {
             finish_round(&cluster, &node).await;
         }
         crash(node).await;
         // A relay of the last outcome outlives the node, and would undo the revert.
-        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(())).await;
+        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(()))
+            .await;
 
         cluster.roll_back_replicas(&disks);
         match is_ledger_reverted {

@@ -36,7 +36,12 @@ async fn fetch_chain(node: &TestNode) -> EpochChain {
 }
 
 /// Asserts that `nodes` serve one chain of `link_count` links, and give `round` a receipt and an outcome.
-async fn assert_nodes_work(cluster: &Cluster, nodes: &[TestNode], link_count: usize, round: RoundNumber) {
+async fn assert_nodes_work(
+    cluster: &Cluster,
+    nodes: &[TestNode],
+    link_count: usize,
+    round: RoundNumber,
+) {
     for node in nodes {
         let chain = fetch_chain(node).await;
         assert_eq!(chain.links().len(), link_count);
@@ -59,7 +64,11 @@ struct LimitedLink {
 impl ReplicaLink for LimitedLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
         let take_one = |count: usize| count.checked_sub(1);
-        if (self.remaining_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_one)).is_err() {
+        if (self
+            .remaining_count
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_one))
+        .is_err()
+        {
             self.exhausted.notify_one();
             return pending().await;
         }
@@ -70,7 +79,10 @@ impl ReplicaLink for LimitedLink {
 /// Starts a node that crashes after `call_count` calls to replicas, or else before it records the link.
 /// Returns whether it reached that write.
 async fn crash_during_link(cluster: &Cluster, call_count: usize) -> bool {
-    let (remaining_count, exhausted) = (Arc::new(AtomicUsize::new(call_count)), Arc::new(Notify::new()));
+    let (remaining_count, exhausted) = (
+        Arc::new(AtomicUsize::new(call_count)),
+        Arc::new(Notify::new()),
+    );
     let links = cluster.enclave.to_links().into_iter().map(|inner| {
         Arc::new(LimitedLink {
             inner,
@@ -79,10 +91,14 @@ async fn crash_during_link(cluster: &Cluster, call_count: usize) -> bool {
         }) as _
     });
     let faults = FaultInjector::new();
-    let write = faults.inject_always(Fault::FailBefore, |call| call.matches(CallKind::Commit, keys::LINKS));
+    let write = faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::Commit, keys::LINKS)
+    });
     let mut dependencies = cluster.open_dependencies(&faults);
     dependencies.quorum = Quorum::with_links(cluster.trust().clone(), links);
-    let node = cluster.spawn_node_with(|default| *default = dependencies).await;
+    let node = cluster
+        .spawn_node_with(|default| *default = dependencies)
+        .await;
     let has_reached_write = tokio::select! {
         () = exhausted.notified() => false,
         () = write.wait_until_triggered() => true,
@@ -97,7 +113,11 @@ async fn concurrent_nodes_complete_one_genesis_once_every_replica_is_up() {
     for replica_count in [4, 6] {
         let cluster = create_cluster_without_genesis(replica_count);
         cluster.enclave.replicas[3].stop();
-        let nodes = [cluster.spawn_node().await, cluster.spawn_node().await, cluster.spawn_node().await];
+        let nodes = [
+            cluster.spawn_node().await,
+            cluster.spawn_node().await,
+            cluster.spawn_node().await,
+        ];
         for node in &nodes {
             wait_for_reason(node, "have yet to sign the genesis").await;
         }
@@ -111,8 +131,18 @@ async fn a_genesis_is_completed_after_a_crash_at_any_call() {
     for call_count in 0.. {
         let cluster = create_cluster_without_genesis(4);
         let has_reached_write = crash_during_link(&cluster, call_count).await;
-        cluster.enclave.replicas.iter().for_each(|replica| replica.restart());
-        assert_nodes_work(&cluster, &[cluster.start_node().await], 1, RoundNumber::FIRST).await;
+        cluster
+            .enclave
+            .replicas
+            .iter()
+            .for_each(|replica| replica.restart());
+        assert_nodes_work(
+            &cluster,
+            &[cluster.start_node().await],
+            1,
+            RoundNumber::FIRST,
+        )
+        .await;
         if has_reached_write {
             assert!(call_count >= 12, "each replica offers, signs and adopts");
             return;
@@ -124,12 +154,24 @@ async fn a_genesis_is_completed_after_a_crash_at_any_call() {
 async fn a_recovery_is_completed_after_a_crash_at_any_call() {
     for call_count in 0.. {
         let mut cluster = Cluster::new(2);
-        cluster.enclave.replicas[..2].iter().for_each(|replica| replica.wipe());
+        cluster.enclave.replicas[..2]
+            .iter()
+            .for_each(|replica| replica.wipe());
         let request = cluster.begin_recovery(&[]).await;
         cluster.enclave.permit_link(&request);
         let has_reached_write = crash_during_link(&cluster, call_count).await;
-        cluster.enclave.replicas.iter().for_each(|replica| replica.restart());
-        assert_nodes_work(&cluster, &[cluster.start_node().await], 2, FIRST_RECOVERED_ROUND).await;
+        cluster
+            .enclave
+            .replicas
+            .iter()
+            .for_each(|replica| replica.restart());
+        assert_nodes_work(
+            &cluster,
+            &[cluster.start_node().await],
+            2,
+            FIRST_RECOVERED_ROUND,
+        )
+        .await;
         if has_reached_write {
             assert!(call_count >= 12, "each replica offers, signs and adopts");
             return;
@@ -145,16 +187,26 @@ async fn a_recovery_ends_the_running_nodes_and_their_successors_complete_it_afte
     let marks = cluster.list_ledger_marks().await;
     let request = cluster.begin_recovery(&[]).await;
     let error = old_node.task.await.unwrap().unwrap_err();
-    assert!(matches!(error, AggregatorError::State(StateError::EpochChanged)), "{error}");
+    assert!(
+        matches!(error, AggregatorError::State(StateError::EpochChanged)),
+        "{error}"
+    );
 
     // Without permits, this could be a copy's ledger beside the live replicas.
-    let nodes = [cluster.spawn_node().await, cluster.spawn_node().await, cluster.spawn_node().await];
+    let nodes = [
+        cluster.spawn_node().await,
+        cluster.spawn_node().await,
+        cluster.spawn_node().await,
+    ];
     for node in &nodes {
         wait_for_reason(node, "run `onesum permit`").await;
         assert!(fetch_status(node).await.has_pending_link);
     }
     let error = cluster.connect_admin().verify_ledger().await.err();
-    assert!(matches!(error, Some(onesum_admin::AdminError::LinkPending)), "{error:?}");
+    assert!(
+        matches!(error, Some(onesum_admin::AdminError::LinkPending)),
+        "{error:?}"
+    );
     assert_eq!(cluster.list_ledger_marks().await, marks);
 
     cluster.enclave.permit_link(&request);
@@ -185,7 +237,13 @@ async fn a_genesis_that_a_lost_disk_has_interrupted_is_repeated_by_a_recovery() 
     cluster.enclave.replicas[3].set_disk_full(false);
     cluster.enclave.replicas[0].wipe();
     cluster.recover_task().await;
-    assert_nodes_work(&cluster, &[cluster.start_node().await], 1, FIRST_RECOVERED_ROUND).await;
+    assert_nodes_work(
+        &cluster,
+        &[cluster.start_node().await],
+        1,
+        FIRST_RECOVERED_ROUND,
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -200,8 +258,16 @@ async fn replicas_that_lose_their_disks_sign_no_second_genesis_for_a_restored_le
     crash(node).await;
 
     // Requests that the node has sent outlive it.
-    cluster.enclave.replicas.iter().for_each(|replica| replica.stop());
-    cluster.enclave.replicas.iter().for_each(|replica| replica.wipe());
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.stop());
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.wipe());
     cluster.ledger.restore_snapshot(&snapshot);
     let node = cluster.spawn_node().await;
     let failures = node.state.upgrade().unwrap().metrics.step_failures.clone();
@@ -289,7 +355,9 @@ async fn a_restored_ledger_takes_a_roster_change_and_its_outcome_from_the_replic
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let snapshot = cluster.ledger.create_snapshot();
-    cluster.enclave.permit_link(&request_roster_change(&cluster).await);
+    cluster
+        .enclave
+        .permit_link(&request_roster_change(&cluster).await);
     wait_for_link_count(&cluster, 2).await;
     assert_nodes_work(&cluster, &[node], 2, RoundNumber::FIRST).await;
 
@@ -301,11 +369,19 @@ async fn a_restored_ledger_takes_a_roster_change_and_its_outcome_from_the_replic
 async fn replicas_that_were_reverted_across_a_roster_change_halt_the_task_until_a_recovery() {
     let mut cluster = Cluster::new(2);
     let disks = cluster.take_replica_snapshots();
-    cluster.enclave.permit_link(&request_roster_change(&cluster).await);
+    cluster
+        .enclave
+        .permit_link(&request_roster_change(&cluster).await);
     cluster.connect_admin().complete_link().await.unwrap();
     cluster.roll_back_replicas(&disks);
     wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
 
     cluster.recover_task().await;
-    assert_nodes_work(&cluster, &[cluster.start_node().await], 3, FIRST_RECOVERED_ROUND).await;
+    assert_nodes_work(
+        &cluster,
+        &[cluster.start_node().await],
+        3,
+        FIRST_RECOVERED_ROUND,
+    )
+    .await;
 }

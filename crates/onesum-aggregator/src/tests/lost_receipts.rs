@@ -59,7 +59,8 @@ async fn reboot_on_snapshot(
     let stop_node = async |node| {
         crash(node).await;
         // A call that outlives the node would undo the revert.
-        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(())).await;
+        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(()))
+            .await;
     };
     // This earlier wait keeps round 1 without an outcome.
     stop_node(cluster.start_node().await).await;

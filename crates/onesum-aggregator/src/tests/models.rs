@@ -222,5 +222,8 @@ async fn an_assignment_of_another_task_or_of_a_round_in_a_gap_is_refused() {
         Some(ErrorCode::Unavailable)
     );
     reads.release().await;
-    assert_eq!(put_assignment(&node, signed).await, Some(ErrorCode::RoundInGap));
+    assert_eq!(
+        put_assignment(&node, signed).await,
+        Some(ErrorCode::RoundInGap)
+    );
 }

@@ -106,10 +106,24 @@ impl Cluster {
     /// Runs `onesum recover` up to the permits, which it leaves to the caller.
     pub async fn begin_recovery(&mut self, absent_indexes: &[u8]) -> LinkRequest {
         let admin = self.connect_admin();
-        let (inspection, known_request) = (admin.inspect_replicas().await.unwrap(), self.recovery_request.as_ref());
-        let signing = admin.sign_recovery(self.get_owner_keys(), known_request, &inspection, absent_indexes);
+        let (inspection, known_request) = (
+            admin.inspect_replicas().await.unwrap(),
+            self.recovery_request.as_ref(),
+        );
+        let signing = admin.sign_recovery(
+            self.get_owner_keys(),
+            known_request,
+            &inspection,
+            absent_indexes,
+        );
         let request = signing.await.unwrap();
-        for &id in admin.begin_recovery(&request, &[]).await.unwrap().stores.keys() {
+        for &id in admin
+            .begin_recovery(&request, &[])
+            .await
+            .unwrap()
+            .stores
+            .keys()
+        {
             admin.adopt_store(id, None).await.unwrap();
         }
         self.recovery_request.insert(request).clone()
@@ -127,7 +141,11 @@ impl Cluster {
     /// Lists the replicas' marks, whichever chain they hold.
     pub async fn list_ledger_marks(&self) -> Vec<Option<Signed<LedgerMark>>> {
         let inspection = self.connect_admin().inspect_replicas().await.unwrap();
-        Vec::from_iter(inspection.list_records().map(|(_, records)| records.ledger_mark.clone()))
+        Vec::from_iter(
+            inspection
+                .list_records()
+                .map(|(_, records)| records.ledger_mark.clone()),
+        )
     }
 
     pub async fn abort_round(&self, round: u64) -> Result<(), AdminError> {

@@ -425,7 +425,10 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_waits_for_the_operator
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.fill_round(&node, 1_000).await;
-    let (backup, disks) = (cluster.ledger.create_snapshot(), cluster.take_replica_snapshots());
+    let (backup, disks) = (
+        cluster.ledger.create_snapshot(),
+        cluster.take_replica_snapshots(),
+    );
     cluster.fill_round(&node, 1).await;
     let checkpoints = node.state.upgrade().unwrap().checkpoints.clone();
     wait_until_async("the stores hold only the last checkpoint", async || {

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::RoundNumber;
+use onesum_protocol::api::{self, ErrorCode};
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::wait_for_value;
 

@@ -79,7 +79,8 @@ async fn a_release_waits_for_three_final_watermarks() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_is_detected_after_replicas_that_acknowledged_it_lose_their_state() {
     for (replica_count, spare_count) in [(4, 1), (6, 2)] {
-        let cluster = Cluster::with_enclave(TestReplicas::with_replica_count(replica_count, |_| {}));
+        let cluster =
+            Cluster::with_enclave(TestReplicas::with_replica_count(replica_count, |_| {}));
         let node = cluster.start_node().await;
         cluster.fill_round(&node, 5).await;
         let backup = cluster.ledger.create_snapshot();
@@ -141,7 +142,10 @@ async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before
     append.wait_until_triggered().await;
     (replicas[1..].iter()).for_each(|replica| replica.set_paused(true));
     append.release().await;
-    wait_until_async("one replica holds the watermark", async || count_holders().await == 1).await;
+    wait_until_async("one replica holds the watermark", async || {
+        count_holders().await == 1
+    })
+    .await;
     replicas[0].wipe();
     assert_eq!(count_holders().await, 0);
 

@@ -95,7 +95,11 @@ async fn each_kind_of_evidence_halts_every_node() {
         |fixture| witness_outcome(fixture, 1),
         witness_other_descriptor,
         |fixture| witness_chain(fixture.recover(None, 1)),
-        |fixture| witness_chain(fixture.change_roster(None, |next| next.trust.measurements.push(Digest([7; 32])))),
+        |fixture| {
+            witness_chain(
+                fixture.change_roster(None, |next| next.trust.measurements.push(Digest([7; 32]))),
+            )
+        },
     ];
     for build_witness in builders {
         let cluster = Cluster::new(1);

@@ -175,6 +175,7 @@ pub fn compute_epoch_digest(task: &Task, pending: Option<&LinkRequest>) -> Diges
 /// Returns a number that grows with each epoch. A genesis restarts the `recovery_count`, but not this.
 pub fn compute_epoch_ordinal(task: &Task) -> u64 {
     let chain = task.to_chain();
-    let legacy_count = (chain.legacy_epochs().last()).map_or(0, |signed| signed.epoch.recovery_count);
+    let legacy_count =
+        (chain.legacy_epochs().last()).map_or(0, |signed| signed.epoch.recovery_count);
     legacy_count.saturating_add(task.recovery_count().into())
 }
