@@ -1,7 +1,5 @@
 //! 256-bit secrets, and the keys that a replica derives from its root secret.
 
-use std::ops::BitXor;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::SigningKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -40,14 +38,6 @@ impl Secret {
     /// Derives a replica's voting key from its root secret.
     pub fn derive_voting_key(&self) -> SigningKey {
         SigningKey::from_seed(&self.derive_secret(VOTING_KEY_CONTEXT, &[]).0)
-    }
-}
-
-impl BitXor for &Secret {
-    type Output = Secret;
-
-    fn bitxor(self, other: Self) -> Secret {
-        Secret(std::array::from_fn(|index| self.0[index] ^ other.0[index]))
     }
 }
 

@@ -4,6 +4,7 @@
 //! bytes and exit. It cannot open a file or socket, start another thread or a program, or raise a limit.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,7 @@ use seccompiler::{
 };
 
 use crate::Workers;
-use crate::memory_lock::{MemoryLockError, check_memory_lock, configure_heap, lock_process_memory};
+use crate::memory_lock::{LockedMemory, MemoryLockError, check_memory_lock, lock_all_memory, lock_stacks_and_heap};
 
 const ZERO_LIMIT: Rlimit = Rlimit {
     current: Some(0),
@@ -27,7 +28,7 @@ const UNCONDITIONAL_SYSCALLS: [libc::c_long; 16] = [
     libc::SYS_brk,
     libc::SYS_mremap,
     libc::SYS_munmap,
-    libc::SYS_munlock,
+    libc::SYS_mlock2,
     libc::SYS_madvise,
     libc::SYS_getrandom,
     libc::SYS_futex,
@@ -46,8 +47,8 @@ const UNCONDITIONAL_SYSCALLS: [libc::c_long; 16] = [
 /// The protections that depend on the host. The others are mandatory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SandboxReport {
-    /// Whether the memory that holds secrets is locked. Otherwise the host has no swap.
-    pub is_memory_locked: bool,
+    /// What cannot reach swap.
+    pub locked_memory: LockedMemory,
     /// Whether Landlock denies file access, in addition to seccomp.
     pub is_landlock_enforced: bool,
 }
@@ -56,13 +57,22 @@ pub struct SandboxReport {
 pub fn enter_sandbox() -> Result<(SandboxReport, Workers), SandboxError> {
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setrlimit(Resource::Core, ZERO_LIMIT)?;
-    configure_heap();
-    let report = SandboxReport {
-        is_memory_locked: check_memory_lock(lock_process_memory())?,
-        is_landlock_enforced: deny_file_access()?,
-    };
+    let is_all_locked = lock_all_memory();
+    let maps = (!is_all_locked).then(|| File::open("/proc/self/maps"));
+    let is_landlock_enforced = deny_file_access()?;
     // A thread inherits the Landlock domain, and the filter then covers all threads at once.
     let workers = Workers::spawn_threads().map_err(SandboxError::Thread)?;
+    let locked_memory = match maps {
+        None => LockedMemory::All,
+        Some(maps) => match check_memory_lock(maps.and_then(lock_stacks_and_heap))? {
+            true => LockedMemory::Keys,
+            false => LockedMemory::Nothing,
+        },
+    };
+    let report = SandboxReport {
+        locked_memory,
+        is_landlock_enforced,
+    };
     let filter = build_syscall_filter().map_err(seccompiler::Error::Backend)?;
     seccompiler::apply_filter_all_threads(&filter)?;
     Ok((report, workers))

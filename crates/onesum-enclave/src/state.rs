@@ -1,136 +1,48 @@
-//! What a replica must remember across restarts.
+//! What a replica seals together with the log's record.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Certificate, Digest, Outcome, RoundNumber, Signed};
+use onesum_protocol::{Digest, RoundNumber, Signed, TaskId};
 
-use crate::generation::{Generation, Stage};
-use crate::message::{Acceptor, LedgerMark, Registry, Subject, Watermark};
+use crate::EarlierState;
+use crate::message::{LedgerMark, Watermark};
 use crate::ratchet::Ratchet;
 
-/// A replica's durable state in its epoch. A replica that is not active is *empty*.
+/// A replica's durable state beyond the log.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DurableState {
+    /// Present exactly while the log's record is that of a member.
+    pub membership: Option<Membership>,
+    pub ledger_mark: Option<Signed<LedgerMark>>,
+    /// What an earlier release had decided, until the replica adopts a state.
+    pub earlier_state: Option<EarlierState>,
+}
+
+/// What belongs to one ballot key in one log. A recovery or a replacement erases all of it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum DurableState {
-    /// It knows of no ratchet in this epoch.
-    Generating(Box<Generation>),
-    /// Its disk has a copied or unreadable state, so a ratchet may exist. It can only catch up.
-    Lost,
-    /// It holds the epoch's ratchet.
-    Active(Box<ActiveState>),
+pub(crate) struct Membership {
+    /// See [`Status::is_admitted`](crate::message::Status::is_admitted).
+    pub is_admitted: bool,
+    /// See [`Status::needs_repair`](crate::message::Status::needs_repair).
+    pub needs_repair: bool,
+    /// One for each task of the adopted state.
+    pub tasks: BTreeMap<TaskId, TaskRecord>,
 }
 
-impl Default for DurableState {
-    fn default() -> Self {
-        Self::Generating(Box::default())
-    }
-}
-
-impl DurableState {
-    /// Returns what a copy of this state still proves: whether the epoch has had a ratchet.
-    pub(crate) fn into_copy(self) -> Self {
-        match self {
-            Self::Generating(generation) => Self::Generating(Box::new(Generation {
-                previous_outcome: generation.previous_outcome,
-                ledger_mark: generation.ledger_mark,
-                ..Generation::default()
-            })),
-            Self::Lost | Self::Active(_) => Self::Lost,
-        }
-    }
-
-    /// Returns the state with which a later epoch begins.
-    pub(crate) fn to_next_epoch(&self) -> Self {
-        let ledger_mark = match self {
-            Self::Generating(generation) => generation.ledger_mark.clone(),
-            Self::Active(state) => state.ledger_mark.clone(),
-            Self::Lost => None,
-        };
-        Self::Generating(Box::new(Generation {
-            ledger_mark,
-            ..Generation::default()
-        }))
-    }
-
-    /// Whether it holds its epoch's ratchet, or a share or candidate of that.
-    pub(crate) fn has_secret(&self) -> bool {
-        match self {
-            Self::Generating(generation) => generation.stage != Stage::NotStarted,
-            Self::Lost => false,
-            Self::Active(_) => true,
-        }
-    }
-
-    pub(crate) fn as_active(&self) -> Option<&ActiveState> {
-        match self {
-            Self::Active(state) => Some(state),
-            Self::Generating(_) | Self::Lost => None,
-        }
-    }
-
-    pub(crate) fn as_active_mut(&mut self) -> Option<&mut ActiveState> {
-        match self {
-            Self::Active(state) => Some(state),
-            Self::Generating(_) | Self::Lost => None,
-        }
-    }
-}
-
-/// The state of a replica that holds its epoch's ratchet.
+/// A member's durable state in one task.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ActiveState {
-    /// The link of the round after `last_outcome`, or of the epoch's first round.
-    pub(crate) ratchet: Ratchet,
-    pub(crate) ratchet_id: Digest,
-    pub(crate) last_outcome: Option<Certificate<Outcome>>,
-    /// The decisions of the round after `last_outcome`.
-    pub(crate) acceptors: BTreeMap<Subject, Acceptor>,
-    pub(crate) registry: Registry,
-    pub(crate) watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
-    pub(crate) ledger_mark: Option<Signed<LedgerMark>>,
-    pub(crate) ratchet_export_count: u64,
-    pub(crate) unconfirmed_start: Option<Digest>,
+pub(crate) struct TaskRecord {
+    /// The link of the adopted state's `next_round`.
+    pub ratchet: Ratchet,
+    pub watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
+    pub unconfirmed_start: Option<Digest>,
 }
 
-impl ActiveState {
-    /// The first round without an adopted outcome.
-    pub(crate) fn next_round(&self) -> RoundNumber {
-        self.ratchet.round
-    }
-
-    /// A state that knows of no vote and is not admitted.
-    pub(crate) fn new(
-        ratchet: Ratchet,
-        ratchet_id: Digest,
-        last_outcome: Option<Certificate<Outcome>>,
-    ) -> Self {
-        Self {
-            ratchet,
-            ratchet_id,
-            last_outcome,
-            acceptors: BTreeMap::new(),
-            registry: Registry::default(),
-            watermarks: BTreeMap::new(),
-            ledger_mark: None,
-            ratchet_export_count: 0,
-            unconfirmed_start: None,
-        }
-    }
-
-    /// Returns a copy of the state in the next round's decision of `subject`.
-    pub(crate) fn get_acceptor(&self, subject: Subject) -> Acceptor {
-        self.acceptors.get(&subject).cloned().unwrap_or_default()
-    }
-
-    /// Moves past the round of a verified `outcome`, unless that has already happened. Every
-    /// outcome of an earlier epoch is of a round before this epoch's first.
-    pub(crate) fn record_outcome(&mut self, outcome: &Certificate<Outcome>) {
-        let round = outcome.statement.round();
-        if round >= self.next_round() {
-            self.ratchet.advance_to(round.next());
-            self.last_outcome = Some(outcome.clone());
-            self.acceptors.clear();
-            self.watermarks = self.watermarks.split_off(&round.next());
-        }
+impl TaskRecord {
+    /// Erases the keys and watermarks of the rounds before `next_round`.
+    pub fn advance_to(&mut self, next_round: RoundNumber) {
+        self.ratchet.advance_to(next_round);
+        self.watermarks = self.watermarks.split_off(&next_round);
     }
 }

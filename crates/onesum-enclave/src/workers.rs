@@ -1,4 +1,4 @@
-//! Threads for the work that reads no mutable state: validation replies, and the sums of entries.
+//! Threads for the work that reads no mutable state: checking uploads, and opening and summing seeds.
 //!
 //! A job owns its inputs, so the state machine stays on one thread and its results do not depend on
 //! the thread count.
@@ -13,7 +13,7 @@ use std::{io, process, thread};
 pub const WORKER_COUNT: usize = 3;
 
 /// A whole stack counts as locked memory.
-const STACK_BYTES: usize = 128 << 10;
+const STACK_BYTES: usize = 256 << 10;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -94,7 +94,7 @@ impl JobQueue {
     }
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

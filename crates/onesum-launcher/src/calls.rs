@@ -23,7 +23,7 @@ pub(crate) struct Call {
 
 /// Where a reply goes.
 pub(crate) struct Caller {
-    pub is_query: bool,
+    pub is_job: bool,
     pub reply_sender: oneshot::Sender<Vec<u8>>,
     /// Held until the reply, also if the caller disconnects. This bounds every queue on its path.
     pub _slot: OwnedSemaphorePermit,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
 use onesum_enclave::MemoryLockError;
-use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, MigrationRequired, REPLICA_COUNT};
+use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, MigrationRequired};
 use onesum_transport::TransportError;
 
 /// Why a launcher or a key ceremony failed.
@@ -18,8 +18,15 @@ pub enum LauncherError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("replica_index is {0}; expected 0 to {last}", last = REPLICA_COUNT - 1)]
-    ReplicaIndexOutOfRange(u8),
+    #[error("replica_index is {replica_index}; expected a value below {replica_count}")]
+    ReplicaIndexOutOfRange {
+        replica_index: u8,
+        replica_count: usize,
+    },
+    #[error(
+        "this host has already permitted a genesis or recovery with recovery_count {recovery_count}; a second link with that count could repeat its rounds, so have the owners sign a higher one"
+    )]
+    RecoveryCountPermitted { recovery_count: u32 },
     #[error(
         "the platform secret {} is not that of replica {replica_index} in the trust file; check replica_index and platform_secret. A replica with a new key needs a new task",
         path.display()

@@ -21,7 +21,7 @@ const RECORD_NAME_CONTEXT: &str = "onesum v4 state record name";
 pub(crate) struct StateVersion {
     /// Random, and new whenever a launcher finds no version in the host's memory.
     pub memory_id: Digest,
-    /// Rises with each store of a state that holds a ratchet.
+    /// Rises with each store of a member's state.
     pub sequence: u64,
 }
 
@@ -113,7 +113,7 @@ impl HostMemory {
         self.version_file.write_all_at(&version.to_bytes(), 0)
     }
 
-    /// `permit_id` is that of a permit file, or the task digest of an epoch after epoch 0.
+    /// `permit_id` is that of a permit file, or the digest of a recovery's proposal.
     pub fn remember_used_permit(&self, permit_id: Digest) -> io::Result<()> {
         let path = self.directory.join(format!("{PERMIT_PREFIX}{permit_id}"));
         // An administrator may have emptied the memory file system.

@@ -2,28 +2,32 @@
 
 use std::path::Path;
 
-use onesum_enclave::Sealer;
-use onesum_protocol::{RoundNumber, Task};
+use onesum_enclave::{Provision, StateSummary, StoredState};
+use onesum_protocol::Trust;
 
 use crate::StateFile;
+use crate::host_memory::StateVersion;
 use crate::platform::PlatformSecretFile;
 
-/// Returns the first round without a vote or an outcome in a replica's version 1 state, or `None` if
-/// the replica is running or has no readable state. It changes nothing on disk.
-pub fn read_next_round(
-    task: &Task,
+/// Returns the public part of a replica's state, or `None` if the replica is running or has no
+/// readable state. It changes nothing on disk.
+pub fn inspect_state(
+    trust: &Trust,
     platform_secret: &Path,
     state_directory: &Path,
-) -> Option<RoundNumber> {
+) -> Option<StateSummary> {
     let secret_file = PlatformSecretFile::lock(platform_secret).ok()?;
-    let sealed_state = StateFile::new(state_directory)
-        .load_state()
-        .ok()?
-        .into_current()?;
+    let stored_state = StateFile::new(state_directory).load_state().ok()?;
+    let mut sealed_state = stored_state.into_current()?;
+    StateVersion::take_prefix(&mut sealed_state);
     // The platform secret stays on the locked stack. The state is zeroized before the call returns.
-    let next_round = secret_file.use_secret(|secret| {
-        let sealer = Sealer::new(&secret.derive_root_secret(), task);
-        sealer.read_version_1_round(&sealed_state).ok()
+    let summary = secret_file.use_secret(|secret| {
+        let root_secret = secret.derive_root_secret();
+        let voting_key = root_secret.derive_voting_key().public_key();
+        let mut voting_keys = trust.task.root().parameters().voting_keys.iter();
+        let replica_index = voting_keys.position(|key| *key == voting_key)? as u8;
+        let stored_state = StoredState::Current(sealed_state);
+        Provision::new(trust, replica_index, root_secret, stored_state).summarize_state()
     });
-    next_round.ok()?
+    summary.ok()?
 }

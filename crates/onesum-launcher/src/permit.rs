@@ -1,11 +1,14 @@
-//! The permission to enter one epoch and generate its ratchet, as a file beside the platform secret.
+//! The consent of a host's administrator to one link, as a file beside the platform secret.
 //!
-//! It is the consent of the host's administrator to a recovery. Epoch 0 needs one too, since an empty
-//! replica cannot tell a new task from a lost disk. The launcher erases it once the ratchet is stored.
+//! Voting keys outlive disks, so an empty replica cannot tell a new deployment from a lost disk, nor
+//! a first recovery from a repeated one. The launcher erases the permit once its link is sealed, and a
+//! second file records the highest `recovery_count` that the host has permitted.
 
+use std::fs;
 use std::io;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +16,8 @@ use onesum_fs::{
     Binding, erase_file, get_parent_directory, ignore_not_found, read_bound_file,
     replace_bound_file, replace_file,
 };
-use onesum_protocol::{Digest, Document, generate_secret};
+use onesum_protocol::{DecodeError, Digest, Document, Hashable, LinkKind, LinkProposal, generate_secret};
+use parking_lot::Mutex;
 
 use crate::LauncherError;
 use crate::error::map_file_error;
@@ -36,45 +40,117 @@ pub enum PermitScope {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Permit {
-    /// Random, so that a host can remember that it has used the permit.
-    pub id: Digest,
-    pub task_digest: Digest,
+    id: Digest,
+    pub proposal_digest: Digest,
+    is_recovery: bool,
     expiry_unix_seconds: Option<u64>,
 }
 
-impl Document for Permit {
-    const NAME: &'static str = "generation permit";
-    const MAGIC: [u8; 4] = *b"1SGP";
+impl Permit {
+    /// What the host remembers once the permit is used: a recovery's proposal, since no other permit
+    /// may repeat that, and otherwise the permit's random id.
+    pub fn get_used_id(&self) -> Digest {
+        match self.is_recovery {
+            true => self.proposal_digest,
+            false => self.id,
+        }
+    }
 }
 
-/// Durably permits the replica of `platform_secret` to enter the epoch `task_digest`, and to generate
-/// its ratchet once. The replica may be running. Returns the file's path.
+impl Document for Permit {
+    const NAME: &'static str = "permit";
+    const MAGIC: [u8; 4] = *b"1SGP";
+    const VERSION: u8 = 2;
+}
+
+/// The latest genesis or recovery that a host has permitted.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PermittedRecovery {
+    recovery_count: u32,
+    proposal_digest: Digest,
+}
+
+impl Document for PermittedRecovery {
+    const NAME: &'static str = "permitted recovery";
+    const MAGIC: [u8; 4] = *b"1SPR";
+}
+
+/// Durably permits the replica of `platform_secret` to sign or adopt the link of `proposal`. The
+/// replica may be running. Returns the file's path.
+///
+/// It refuses a `recovery_count` that the host has permitted before, unless that permit is unused and
+/// `proposal` is the same, or a genesis.
 pub fn grant_permit(
     platform_secret: &Path,
-    task_digest: Digest,
+    proposal: &LinkProposal,
     scope: PermitScope,
 ) -> Result<PathBuf, LauncherError> {
+    if !matches!(proposal.kind, LinkKind::RosterChange) {
+        record_count(platform_secret, proposal)?;
+    }
     let path = PermitFile::new(platform_secret).path;
     let permit = Permit {
         id: Digest(*generate_secret()),
-        task_digest,
+        proposal_digest: proposal.digest(),
+        is_recovery: matches!(proposal.kind, LinkKind::Recovery { .. }),
         expiry_unix_seconds: (scope == PermitScope::Transferable)
             .then(|| read_unix_seconds() + TRANSFER_TIMEOUT.as_secs()),
     };
-    let write_permit = || {
-        match scope {
-            PermitScope::Directory => replace_bound_file(&path, &permit.to_bytes())?,
-            PermitScope::Transferable => replace_file(&path, &permit.to_bytes())?,
-        }
-        // Root may run the command for a replica that runs as another user.
-        chown(
-            &path,
-            Some(get_parent_directory(&path).metadata()?.uid()),
-            None,
-        )
-    };
-    write_permit().map_err(map_file_error("write", &path))?;
+    match scope {
+        PermitScope::Directory => replace_bound_file(&path, &permit.to_bytes()),
+        PermitScope::Transferable => replace_file(&path, &permit.to_bytes()),
+    }
+    .and_then(|()| copy_directory_owner(&path))
+    .map_err(map_file_error("write", &path))?;
     Ok(path)
+}
+
+/// Returns the highest `recovery_count` that [`grant_permit`] has permitted for `platform_secret`.
+pub fn read_permitted_count(platform_secret: &Path) -> Result<Option<u32>, LauncherError> {
+    Ok(read_record(platform_secret)?.map(|record| record.recovery_count))
+}
+
+/// The count is durable before the permit, so a crash can only waste one.
+fn record_count(platform_secret: &Path, proposal: &LinkProposal) -> Result<(), LauncherError> {
+    let new_record = PermittedRecovery {
+        recovery_count: proposal.recovery_count,
+        proposal_digest: proposal.digest(),
+    };
+    if let Some(record) = read_record(platform_secret)?
+        && record.recovery_count >= new_record.recovery_count
+    {
+        let permit_file = PermitFile::new(platform_secret);
+        let is_unused = (permit_file.read_permit())
+            .map_err(map_file_error("read", &permit_file.path))?
+            .is_some_and(|(permit, _)| permit.proposal_digest == record.proposal_digest);
+        let may_replace = record.proposal_digest == new_record.proposal_digest
+            || matches!(proposal.kind, LinkKind::Genesis(_));
+        let recovery_count = record.recovery_count;
+        if !(is_unused && may_replace && recovery_count == new_record.recovery_count) {
+            return Err(LauncherError::RecoveryCountPermitted { recovery_count });
+        }
+    }
+    let path = get_record_path(platform_secret);
+    (replace_file(&path, &new_record.to_bytes()))
+        .and_then(|()| copy_directory_owner(&path))
+        .map_err(map_file_error("write", &path))
+}
+
+fn read_record(platform_secret: &Path) -> Result<Option<PermittedRecovery>, LauncherError> {
+    let path = get_record_path(platform_secret);
+    let read_result = fs::read(&path)
+        .and_then(|bytes| PermittedRecovery::from_bytes(&bytes).map_err(io::Error::other));
+    ignore_not_found(read_result).map_err(map_file_error("read", &path))
+}
+
+fn get_record_path(platform_secret: &Path) -> PathBuf {
+    platform_secret.with_extension("recovery")
+}
+
+/// Root may run the command for a replica that runs as another user.
+fn copy_directory_owner(path: &Path) -> io::Result<()> {
+    let owner_id = get_parent_directory(path).metadata()?.uid();
+    chown(path, Some(owner_id), None)
 }
 
 #[derive(Clone)]
@@ -82,6 +158,8 @@ pub(crate) struct PermitFile {
     pub path: PathBuf,
     /// Where the host remembers the used permits, if it can.
     pub memory_directory: Option<PathBuf>,
+    /// The last invalid permit that was logged.
+    reported_id: Arc<Mutex<Option<Digest>>>,
 }
 
 impl PermitFile {
@@ -89,20 +167,23 @@ impl PermitFile {
         Self {
             path: platform_secret.with_extension("permit"),
             memory_directory: None,
+            reported_id: Arc::default(),
         }
     }
 
-    /// Returns the task digest in the permit, unless that is missing, copied, expired or used.
-    pub fn read_permitted_epoch(&self) -> io::Result<Option<Digest>> {
+    /// Returns the proposal digest in the permit, unless that is missing, copied, expired or used.
+    pub fn read_permitted_digest(&self) -> io::Result<Option<Digest>> {
         let Some((permit, is_valid)) = self.read_permit()? else {
             return Ok(None);
         };
         let used_ids =
             (self.memory_directory.as_deref()).map_or(Ok(Vec::new()), list_used_permits)?;
-        if is_valid && !used_ids.contains(&permit.id) && !used_ids.contains(&permit.task_digest) {
-            return Ok(Some(permit.task_digest));
+        if is_valid && !used_ids.contains(&permit.get_used_id()) {
+            return Ok(Some(permit.proposal_digest));
         }
-        tracing::warn!(path = %self.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
+        if self.reported_id.lock().replace(permit.id) != Some(permit.id) {
+            tracing::warn!(path = %self.path.display(), "the permit was copied, has been used or has expired, so the replica signs no link with it");
+        }
         Ok(None)
     }
 
@@ -113,7 +194,11 @@ impl PermitFile {
         let Some(file) = file.filter(|file| file.contents.iter().any(|byte| *byte != 0)) else {
             return Ok(None);
         };
-        let permit = Permit::from_bytes(&file.contents).map_err(io::Error::other)?;
+        let permit = match Permit::from_bytes(&file.contents) {
+            // An earlier release's permit names an epoch, and no link.
+            Err(DecodeError::UnsupportedVersion { version: 1, .. }) => return Ok(None),
+            result => result.map_err(io::Error::other)?,
+        };
         let is_valid = match permit.expiry_unix_seconds {
             Some(expiry) => read_unix_seconds() < expiry,
             None => file.binding == Binding::Original,

@@ -2,25 +2,21 @@
 //!
 //! It is kept apart from the state directory, so a replica keeps its keys when that disk is replaced.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_enclave::Secret;
-use onesum_protocol::{Digest, Document, SigningKey, Trust};
+use onesum_protocol::{Document, SigningKey, Trust};
 
 use crate::LauncherError;
 use crate::error::map_file_error;
 use crate::locked_stack::run_on_locked_stack;
 
 const PLATFORM_KEY_CONTEXT: &str = "onesum v1 platform key";
-const HOST_ID_CONTEXT: &str = "onesum v1 host id";
 const ROOT_SECRET_CONTEXT: &str = "onesum v1 enclave root secret";
-
-/// Random at each boot of the kernel.
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// More than a valid file holds.
 const MAX_FILE_BYTES: usize = 256;
@@ -38,7 +34,7 @@ impl PlatformSecret {
         Self(Secret::generate())
     }
 
-    /// Derives the key that signs identities. The enclave never sees it.
+    /// Derives the key that signs attestations. The enclave never sees it.
     pub fn derive_platform_key(&self) -> SigningKey {
         SigningKey::from_seed(self.0.derive_secret(PLATFORM_KEY_CONTEXT, &[]).as_bytes())
     }
@@ -60,7 +56,8 @@ impl PlatformSecretFile {
     pub fn acquire(path: &Path, trust: &Trust, replica_index: u8) -> Result<Self, LauncherError> {
         let index = usize::from(replica_index);
         let platform_key = (trust.platform_keys.get(index))
-            .ok_or(LauncherError::ReplicaIndexOutOfRange(replica_index))?;
+            .ok_or(LauncherError::ReplicaIndexOutOfRange {
+ replica_index, replica_count: trust.platform_keys.len() })?;
         let secret_file = Self::lock(path)?;
         let public_keys = secret_file.use_secret(|secret| {
             let voting_key = secret.derive_root_secret().derive_voting_key();
@@ -93,22 +90,6 @@ impl PlatformSecretFile {
         .map_err(map_file_error("read", &self.path))
     }
 
-    /// Identifies the lock, so that two starts with one id never run at once.
-    ///
-    /// A lock belongs to one inode of one mounted file system in one running kernel. Containers and
-    /// machines from one image share the inode number and change time, but not both the device id and
-    /// the boot id. A reboot, a remount or a `chmod` can change the id too, which only makes an
-    /// empty replica wait for one more peer.
-    pub fn identify_host(&self) -> io::Result<Digest> {
-        // A sandbox may hide the boot id. Then no start counts as another's host.
-        let boot_id =
-            fs::read(BOOT_ID_PATH).unwrap_or_else(|_| Secret::generate().as_bytes().to_vec());
-        let metadata = self.file.metadata()?;
-        let change_time = (metadata.ctime(), metadata.ctime_nsec());
-        let identity = (boot_id, metadata.dev(), metadata.ino(), change_time);
-        Ok(Digest::hash_in_context(HOST_ID_CONTEXT, &identity))
-    }
-
     pub fn lock(path: &Path) -> Result<Self, LauncherError> {
         let file = File::open(path).map_err(map_file_error("open the platform secret", path))?;
         Self::lock_open_file(file, path.to_owned())
@@ -139,42 +120,9 @@ impl Drop for PlatformSecretFile {
 
 #[cfg(test)]
 mod tests {
-    use onesum_testing::MountNamespace;
     use rustix::fs::{Mode, OFlags};
 
     use super::*;
-
-    fn identify_host(path: &Path) -> Digest {
-        let secret_file = PlatformSecretFile::lock(path).unwrap();
-        secret_file.identify_host().unwrap()
-    }
-
-    #[test]
-    fn a_restart_keeps_the_host_id_and_a_copied_secret_does_not() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, copy_path] = ["secret", "copy"].map(|name| directory.path().join(name));
-        fs::write(&path, "").unwrap();
-        fs::copy(&path, &copy_path).unwrap();
-        assert_eq!(identify_host(&path), identify_host(&path));
-        assert_ne!(identify_host(&path), identify_host(&copy_path));
-    }
-
-    #[test]
-    fn two_containers_from_one_image_are_two_hosts() {
-        let directory = tempfile::tempdir().unwrap();
-        let script = "mount -t tmpfs tmpfs . && cd \"$PWD\" && mkdir image && touch image/secret
-            for name in first second; do
-                mkdir $name $name.upper $name.work
-                mount -t overlay overlay -o lowerdir=image,upperdir=$name.upper,workdir=$name.work $name
-            done";
-        let Some(mounts) = MountNamespace::create(directory.path(), script) else {
-            return;
-        };
-        // Each mount has a lock of its own, so both launchers can run at once.
-        let first = PlatformSecretFile::lock(&mounts.resolve("first/secret")).unwrap();
-        let second_id = identify_host(&mounts.resolve("second/secret"));
-        assert_ne!(first.identify_host().unwrap(), second_id);
-    }
 
     /// `flock` refuses an `O_PATH` descriptor with the error that NFS gives for a read-only one.
     #[test]

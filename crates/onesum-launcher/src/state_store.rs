@@ -3,7 +3,7 @@
 //! A state reaches the disk before its version reaches the memory, and no reply leaves before both.
 //! So a disk whose sequence number is below the remembered one has been reverted.
 
-use std::{fs, io};
+use std::io;
 
 use onesum_enclave::{HostEvidence, SealedUpdate, StoredState};
 use onesum_protocol::{Digest, Document, Trust};
@@ -13,20 +13,12 @@ use crate::host_memory::{HostMemory, StateVersion, get_memory_directory};
 use crate::permit::PermitFile;
 use crate::{LauncherConfig, LauncherError, StateFile};
 
-/// In a state directory: the operator's statement that no earlier process of the replica runs. The
-/// next start removes it, and needs only two peers.
-const PREDECESSOR_STOPPED_FILE_NAME: &str = "predecessor.stopped";
-
 pub(crate) struct StateStore {
     pub file: StateFile,
     pub permit_file: PermitFile,
     /// `None` if the host has no usable memory file system.
     memory: Option<HostMemory>,
     version: StateVersion,
-    /// The task digest of epoch 0.
-    first_epoch: Digest,
-    /// The epoch of the last stored ratchet, whose permit has been erased.
-    active_epoch: Option<Digest>,
 }
 
 impl StateStore {
@@ -54,53 +46,34 @@ impl StateStore {
                 (None, StateVersion::generate())
             }
         };
+        let mut permit_file = PermitFile::new(&config.platform_secret);
+        permit_file.memory_directory = memory.is_some().then_some(directory);
         let mut store = Self {
             file,
-            permit_file: PermitFile {
-                memory_directory: memory.is_some().then_some(directory),
-                ..PermitFile::new(&config.platform_secret)
-            },
+            permit_file,
             memory,
             version,
-            first_epoch: trust.task.root().digest(),
-            active_epoch: None,
         };
         let (stored_state, is_state_unconfirmed) = store.check_state(stored_state);
-        let permitted_epoch = (store.permit_file.read_permitted_epoch())
-            .map_err(map_file_error("read", &store.permit_file.path))?;
-        let statement_path = config.state_directory.join(PREDECESSOR_STOPPED_FILE_NAME);
-        // A read-only file system refuses the removal even of a missing file.
-        let is_predecessor_stopped = statement_path.exists();
-        if is_predecessor_stopped {
-            fs::remove_file(&statement_path).map_err(map_file_error("remove", &statement_path))?;
-        }
         let evidence = HostEvidence {
-            permitted_epoch,
+            permit: (store.permit_file.read_permitted_digest())
+                .map_err(map_file_error("read", &store.permit_file.path))?,
             is_state_unconfirmed,
-            is_predecessor_stopped,
         };
         Ok((store, stored_state, evidence))
     }
 
-    /// On `Ok`, the state is durable, and every earlier state with a ratchet counts as a copy.
+    /// On `Ok`, the state is durable, and every state before a member's counts as a copy.
     pub fn store_state(&mut self, update: &SealedUpdate) -> io::Result<()> {
         // A replica that starts without its disk must not invalidate that disk.
-        let increment = update.active_epoch.is_some().into();
+        let increment = update.is_member.into();
         self.version.sequence = self.version.sequence.saturating_add(increment);
         (self.file).store_state(&[&self.version.to_bytes()[..], &update.sealed_state].concat())?;
-        let Some(epoch) = update.active_epoch else {
-            return Ok(());
-        };
-        if let Some(memory) = &self.memory {
+        if let Some(memory) = self.memory.as_ref().filter(|_| update.is_member) {
             memory.remember_version(self.version)?;
         }
-        if self.active_epoch != Some(epoch) {
-            self.consume_permit(epoch).map_err(|error| {
-                io::Error::other(map_file_error("erase", &self.permit_file.path)(error))
-            })?;
-            self.active_epoch = Some(epoch);
-        }
-        Ok(())
+        (update.used_permit).map_or(Ok(()), |digest| self.consume_permit(digest))
+            .map_err(|error| io::Error::other(map_file_error("erase", &self.permit_file.path)(error)))
     }
 
     /// Also returns whether the state may be reverted. It logs why the replica starts empty if it does.
@@ -118,15 +91,15 @@ impl StateStore {
         let path = self.file.path.display();
         match state {
             StoredState::Current(contents) if sequence < self.version.sequence => {
-                tracing::warn!(%path, "the sealed state is older than one that this host has stored, so its disk was reverted; the replica starts empty and recovers from two others");
+                tracing::warn!(%path, "the sealed state is older than one that this host has stored, so its disk was reverted; the replica starts empty, and joins with a new ballot key");
                 state = StoredState::Foreign(contents);
             }
             StoredState::Current(_) => {}
             StoredState::Missing => {
-                tracing::info!(%path, "there is no sealed state; the replica recovers from two others, or generates a new task's ratchet with them");
+                tracing::info!(%path, "there is no sealed state; the replica joins the others, or signs a genesis with them");
             }
             StoredState::Foreign(_) => {
-                tracing::warn!(%path, "the sealed state was copied, restored or overwritten, so it may lack later votes; the replica starts empty and recovers from two others");
+                tracing::warn!(%path, "the sealed state was copied, restored or overwritten, so it may lack later votes; the replica starts empty, and joins with a new ballot key");
             }
         }
         self.version.sequence = self.version.sequence.max(sequence);
@@ -134,18 +107,16 @@ impl StateStore {
     }
 
     /// Reads the permit again, since a command may have replaced it after the start.
-    fn consume_permit(&self, epoch: Digest) -> io::Result<()> {
-        let permit = self.permit_file.read_permit()?;
-        let file_id =
-            permit.and_then(|(permit, _)| (permit.task_digest == epoch).then_some(permit.id));
-        let used_id = if epoch == self.first_epoch {
-            file_id
-        } else {
-            Some(epoch)
+    fn consume_permit(&self, proposal_digest: Digest) -> io::Result<()> {
+        let Some((permit, _)) = self.permit_file.read_permit()? else {
+            return Ok(());
         };
-        if let Some((memory, id)) = self.memory.as_ref().zip(used_id) {
-            memory.remember_used_permit(id)?;
+        if permit.proposal_digest != proposal_digest {
+            return Ok(());
         }
-        file_id.map_or(Ok(()), |_| self.permit_file.erase_permit())
+        if let Some(memory) = &self.memory {
+            memory.remember_used_permit(permit.get_used_id())?;
+        }
+        self.permit_file.erase_permit()
     }
 }

@@ -99,7 +99,7 @@ mod tests {
     fn hold_reply(writer: &StateWriter<Vec<u8>>) -> oneshot::Receiver<Vec<u8>> {
         let (reply_sender, receiver) = oneshot::channel();
         let caller = Caller {
-            is_query: false,
+            is_job: false,
             reply_sender,
             _slot: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };

@@ -1,53 +1,93 @@
-//! Which releases are valid, and the key of the one that was decided.
+//! Which releases and outcomes are valid, and the sums of the release that was decided.
 
-use onesum_protocol::{Digest, MemberAccumulator, MemberSet, Release, RoundNumber};
+use onesum_protocol::{
+    AbortReason, MemberAccumulator, MemberSet, Outcome, Release, RoundNumber, Task, TaskId,
+};
 
 use super::Replica;
-use crate::message::{Confirmation, Refusal, Reply, Value};
+use super::entries::{SharedAccumulator, get_progress};
+use crate::message::{Refusal, Reply};
 
 impl Replica {
     pub(super) fn describe_release(
         &self,
-        round: RoundNumber,
+        task_id: TaskId,
+        number: RoundNumber,
         members: MemberSet,
-        masked_sum_digest: Digest,
     ) -> Result<Reply, Refusal> {
-        let sums = self.require_releasable(round, members)?;
-        Ok(Reply::Release(sums.to_release(masked_sum_digest)))
+        let round = self.require_seed_round(task_id, number, 1)?.0;
+        let accumulator = self.accumulators.get(&(task_id, number));
+        read_releasable(round.task(), accumulator, members, |sums| {
+            Ok(Reply::Release {
+                release: sums.to_release(),
+                row_sums: sums.encode_row_sums(),
+            })
+        })
     }
 
-    pub(super) fn release_key(&self, confirmation: &Confirmation) -> Result<Reply, Refusal> {
-        let decided = self.boot.verify_proof(confirmation)?;
-        let Value::Release(Some(release)) = &decided.value else {
-            return Err(Refusal::from_invalid_certificate("it confirms no release"));
-        };
-        let sums = self.require_release(decided.round, release)?;
-        Ok(Reply::Key(sums.export_key()))
-    }
-
-    /// Returns the sums of `round` if `release` is exactly its release.
-    pub(super) fn require_release(
+    /// The only source of a sum of seeds.
+    pub(super) fn release_key(
         &self,
-        round: RoundNumber,
-        release: &Release,
-    ) -> Result<&MemberAccumulator, Refusal> {
-        let sums = self.require_releasable(round, release.members)?;
-        if sums.to_release(release.masked_sum_digest) != *release {
-            return Err(Refusal::ReleaseMismatch);
-        }
-        Ok(sums)
+        task_id: TaskId,
+        number: RoundNumber,
+    ) -> Result<Reply, Refusal> {
+        let round = self.require_seed_round(task_id, number, 1)?.0;
+        let release =
+            (self.log.authorize_release(task_id, number)).map_err(|_| Refusal::NoRelease)?;
+        let accumulator = self.accumulators.get(&(task_id, number));
+        read_releasable(round.task(), accumulator, release.members, |sums| {
+            Ok(Reply::Key {
+                replica_sum: sums.export_key(release).ok_or(Refusal::ReleaseMismatch)?,
+                row_sums: sums.encode_row_sums(),
+            })
+        })
     }
+}
 
-    fn require_releasable(
-        &self,
-        round: RoundNumber,
-        members: MemberSet,
-    ) -> Result<&MemberAccumulator, Refusal> {
-        self.require_next_round(round)?;
-        let (task, count) = (self.boot.task(), members.count);
-        if !task.is_releasable(count) {
-            return Err(Refusal::from_member_count(count, task));
-        }
-        Ok(self.require_members(round, members)?.sums())
+/// Checks that `release` is exactly that of `accumulator`.
+pub(super) fn check_release(
+    task: &Task,
+    accumulator: Option<&SharedAccumulator>,
+    release: &Release,
+) -> Result<(), Refusal> {
+    read_releasable(task, accumulator, release.members, |sums| {
+        ((sums.to_release() == *release).then_some(())).ok_or(Refusal::ReleaseMismatch)
+    })
+}
+
+/// Checks that the verdict agrees with the member count, and with the model of a released set.
+///
+/// It needs no entries, so a replica can vote straight after a restart, and after the ledger is lost.
+pub(super) fn check_outcome(
+    task: &Task,
+    outcome: &Outcome,
+    release: Option<&Release>,
+) -> Result<(), Refusal> {
+    let (member_count, parameters) = (outcome.members.count, task.parameters());
+    let is_too_few = outcome.verdict.abort_reason() == Some(AbortReason::TooFewMembers);
+    let same_set = release.filter(|release| release.members == outcome.members);
+    if member_count > parameters.max_clients
+        || (is_too_few && member_count >= parameters.min_member_count)
+        || same_set.is_some_and(|release| release.model_digest != outcome.model_digest)
+    {
+        return Err(Refusal::UnjustifiedVerdict);
+    }
+    Ok(())
+}
+
+/// Calls `read_sums` if `accumulator` holds exactly `members`, and `task` may release that many.
+fn read_releasable<T>(
+    task: &Task,
+    accumulator: Option<&SharedAccumulator>,
+    members: MemberSet,
+    read_sums: impl FnOnce(&MemberAccumulator) -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    if !task.is_releasable(members.count) {
+        return Err(Refusal::from_member_count(members.count, task));
+    }
+    let guard = accumulator.map(SharedAccumulator::lock_sums);
+    match guard.as_deref().and_then(Option::as_ref) {
+        Some(sums) if sums.to_set() == members => read_sums(sums),
+        sums => Err(Refusal::NeedEntries(get_progress(sums))),
     }
 }

@@ -1,44 +1,53 @@
 //! Durable compare-and-swap registers, one per unfinished round and one for the ledger. Aggregators
 //! interpret their values.
+//!
+//! A swap counts toward a quorum of one epoch. A peer that has given its status to a new member is in
+//! that member's epoch, so it acknowledges no swap together with the process that was replaced.
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Signed};
 
 use super::Replica;
-use crate::message::{LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark};
+use crate::message::{EpochId, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark};
 
 impl Replica {
     pub(super) fn swap_watermark(
         &mut self,
+        epoch: EpochId,
         expected: Option<Watermark>,
-        new: &Signed<Watermark>,
+        new: Signed<Watermark>,
     ) -> Result<Reply, Refusal> {
-        let round = new.statement.round;
-        let mut state = (self.require_round_within(round, DESCRIPTOR_LOOKAHEAD)?).clone();
-        if state.watermarks.get(&round).map(|held| held.statement) == expected {
-            state.watermarks.insert(round, new.clone());
+        let Watermark { task_id, round, .. } = new.statement;
+        self.require_voter(epoch)?;
+        let (_, record) = self.require_round(task_id, round, DESCRIPTOR_LOOKAHEAD)?;
+        let held = record.watermarks.get(&round);
+        if held.map(|held| held.statement) != expected || held == Some(&new) {
+            return Ok(Reply::Watermark(held.cloned()));
         }
-        let held = state.watermarks.get(&round).cloned();
-        self.replace_state(state);
-        Ok(Reply::Watermark(held))
+        (self.edit_task(task_id)?.watermarks).insert(round, new.clone());
+        Ok(Reply::Watermark(Some(new)))
     }
 
     pub(super) fn swap_ledger_mark(
         &mut self,
+        epoch: EpochId,
         expected: Option<&LedgerMark>,
-        new: &Signed<LedgerMark>,
+        new: Signed<LedgerMark>,
     ) -> Result<Reply, Refusal> {
         let length = new.statement.content.len();
-        if length > MAX_LEDGER_MARK_BYTES {
-            return Err(Refusal::Malformed(format!(
-                "the ledger mark has {length} bytes; the limit is {MAX_LEDGER_MARK_BYTES}"
-            )));
+        Refusal::check_count("bytes of content", length, MAX_LEDGER_MARK_BYTES)?;
+        self.require_voter(epoch)?;
+        let held = self.state.ledger_mark.as_ref();
+        if held.map(|held| &held.statement) == expected && held != Some(&new) {
+            (self.state.ledger_mark, self.is_changed) = (Some(new), true);
         }
-        let mut state = self.require_caught_up()?.clone();
-        if state.ledger_mark.as_ref().map(|held| &held.statement) == expected {
-            state.ledger_mark = Some(new.clone());
+        Ok(Reply::LedgerMark(self.state.ledger_mark.clone()))
+    }
+
+    fn require_voter(&self, epoch: EpochId) -> Result<(), Refusal> {
+        let own_epoch = EpochId::from_state(self.require_member()?.0);
+        if own_epoch != epoch {
+            return Err(Refusal::OtherEpoch(own_epoch));
         }
-        let held = state.ledger_mark.clone();
-        self.replace_state(state);
-        Ok(Reply::LedgerMark(held))
+        (self.is_caught_up.then_some(())).ok_or(Refusal::NotCaughtUp)
     }
 }

@@ -5,27 +5,29 @@ mod earlier_formats;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use onesum_protocol::{DecodeError, Digest, Document, EpochChain, RoundNumber, Task, v1};
+use onesum_protocol::{DecodeError, Digest, Document, RoundNumber, Task, legacy, v1};
 use zeroize::Zeroizing;
 
-use self::earlier_formats::{StateV1, StateV2, StateV3};
-use crate::{DurableState, Secret};
+use self::earlier_formats::{StateV1, StateV2, StateV3, StateV4};
+use crate::Secret;
+use crate::state::DurableState;
 
 const SEALING_KEY_CONTEXT: &str = "onesum v3 sealing key";
 const EARLIER_SEALING_KEY_CONTEXT: &str = "onesum v1 sealing key";
 
 /// The format version that is written.
-const CURRENT_VERSION: u8 = 4;
+const CURRENT_VERSION: u8 = 5;
 
-/// Seals one replica's state, in every epoch of one task.
+/// Seals one replica's state.
 ///
-/// The key depends only on the root secret. So state survives an upgrade and any change of the
-/// parameters by an epoch, and a state of another trust file is not mistaken for a corrupt one.
-pub struct Sealer {
+/// The key depends only on the root secret. So state survives an upgrade, and a state of another
+/// trust file is not mistaken for a corrupt one.
+pub(crate) struct Sealer {
     cipher: XChaCha20Poly1305,
     /// Opens format versions 1 and 2, whose key depends on the version 1 task.
     earlier_cipher: XChaCha20Poly1305,
     binding: TaskBinding,
+    task: Task,
 }
 
 /// The trust file's task under which a state was sealed.
@@ -35,35 +37,45 @@ struct TaskBinding {
     first_round: RoundNumber,
 }
 
+/// The contents of a sealed state.
+pub(crate) struct UnsealedState {
+    pub state: DurableState,
+    /// `None` in a state of an earlier release.
+    pub log_record: Option<Zeroizing<Vec<u8>>>,
+}
+
 impl Sealer {
-    /// Derives the sealing key.
+    /// Derives the sealing key. `task` is that of the trust file.
     pub fn new(root_secret: &Secret, task: &Task) -> Self {
-        let task = task.root();
-        let base_task = v1::build_task(task.parameters())
-            .expect("a task remains valid without the parameters that version 2 added");
+        // No earlier release can have sealed a state of a task that has no version 1 form.
+        let base_digest = v1::build_task(task.parameters()).map(|base_task| base_task.digest());
         let derive_cipher = |context, input: &[u8]| {
             XChaCha20Poly1305::new(root_secret.derive_secret(context, input).as_bytes().into())
         };
         Self {
             cipher: derive_cipher(SEALING_KEY_CONTEXT, &[]),
-            earlier_cipher: derive_cipher(EARLIER_SEALING_KEY_CONTEXT, &base_task.digest().0),
+            earlier_cipher: derive_cipher(
+                EARLIER_SEALING_KEY_CONTEXT,
+                &base_digest.unwrap_or_default().0,
+            ),
             binding: TaskBinding {
                 task_digest: task.digest(),
                 first_round: task.parameters().first_round,
             },
+            task: task.clone(),
         }
     }
 
-    /// Encrypts `state`, which belongs to the last of `epochs`. `randomness` must be fresh; its
-    /// first 24 bytes become the public nonce.
+    /// Encrypts `state` and `log_record`. `randomness` must be fresh; its first 24 bytes become the
+    /// public nonce.
     pub fn seal_state(
         &self,
-        epochs: &EpochChain,
         state: &DurableState,
+        log_record: &[u8],
         randomness: &Secret,
     ) -> Vec<u8> {
-        let content = (self.binding, epochs, state);
-        // Sized first, because growing would leave copies of the ratchet in freed memory.
+        let content = (self.binding, state, log_record);
+        // Sized first, because growing would leave copies of the ratchets in freed memory.
         let plaintext_size = borsh::object_length(&content).expect("the state has a length");
         let mut plaintext = Zeroizing::new(Vec::with_capacity(plaintext_size));
         (content.serialize(&mut *plaintext)).expect("writing to a vector succeeds");
@@ -74,42 +86,53 @@ impl Sealer {
         SealedState::<CURRENT_VERSION> { nonce, ciphertext }.to_bytes()
     }
 
-    /// Authenticates and decrypts a state. An old state opens too: catch-up deals with that.
-    pub fn unseal_state(&self, bytes: &[u8]) -> Result<(EpochChain, DurableState), UnsealError> {
-        let first_round = self.binding.first_round;
-        let state = match decrypt_state::<CURRENT_VERSION, _>(&self.cipher, bytes) {
-            Ok((binding, epochs, state)) => {
+    /// Authenticates and decrypts a state of any release.
+    pub fn unseal_state(&self, bytes: &[u8]) -> Result<UnsealedState, UnsealError> {
+        let version = match decrypt_state::<CURRENT_VERSION, _>(&self.cipher, bytes) {
+            Ok((binding, state, log_record)) => {
+                let log_record = Some(Zeroizing::new(log_record));
                 self.check_binding(binding)?;
-                return Ok((epochs, state));
+                return Ok(UnsealedState { state, log_record });
             }
-            Err(UnsealError::Decode(DecodeError::UnsupportedVersion { version: 3, .. })) => {
-                let (binding, epochs, StateV3(state)) = decrypt_state::<3, _>(&self.cipher, bytes)?;
-                self.check_binding(binding)?;
-                return Ok((epochs, state));
-            }
-            Err(UnsealError::Decode(DecodeError::UnsupportedVersion { version: 2, .. })) => {
+            Err(UnsealError::Decode(DecodeError::UnsupportedVersion {
+                version: version @ 1..=4,
+                ..
+            })) => version,
+            Err(error) => return Err(error),
+        };
+        let state = match version {
+            1 => decrypt_state::<1, StateV1>(&self.earlier_cipher, bytes)?.upgrade_state(),
+            2 => {
                 let (binding, state) =
                     decrypt_state::<2, (_, StateV2)>(&self.earlier_cipher, bytes)?;
                 self.check_binding(binding)?;
-                state.upgrade_state(first_round)?
+                state.upgrade_state()
             }
-            Err(UnsealError::Decode(DecodeError::UnsupportedVersion { version: 1, .. })) => {
-                decrypt_state::<1, StateV1>(&self.earlier_cipher, bytes)?
-                    .upgrade_state(first_round)?
+            3 => {
+                let (binding, epochs, StateV3(state)) = decrypt_state::<3, _>(&self.cipher, bytes)?;
+                self.upgrade_epoch_state(version, (binding, epochs, state))?
             }
-            Err(error) => return Err(error),
+            _ => self.upgrade_epoch_state(version, decrypt_state::<4, _>(&self.cipher, bytes)?)?,
         };
-        Ok((EpochChain::default(), state))
+        Ok(UnsealedState {
+            state,
+            log_record: None,
+        })
     }
 
-    /// Returns the first round without a vote or an outcome in a state of protocol version 1.
-    pub fn read_version_1_round(&self, bytes: &[u8]) -> Result<RoundNumber, UnsealError> {
-        Ok(decrypt_state::<1, StateV1>(&self.earlier_cipher, bytes)?.next_round())
+    fn upgrade_epoch_state(
+        &self,
+        format_version: u8,
+        (binding, legacy::Chain(epochs), state): (TaskBinding, legacy::Chain, StateV4),
+    ) -> Result<DurableState, UnsealError> {
+        self.check_binding(binding)?;
+        let first_round = (epochs.find_first_round(self.task.id())).unwrap_or(binding.first_round);
+        Ok(state.upgrade_state(format_version, first_round))
     }
 
-    fn check_binding(&self, sealed: TaskBinding) -> Result<(), MigrationError> {
+    fn check_binding(&self, sealed: TaskBinding) -> Result<(), UnsealError> {
         if sealed != self.binding {
-            return Err(MigrationError::OtherTask {
+            return Err(UnsealError::OtherTask {
                 sealed_first_round: sealed.first_round,
                 first_round: self.binding.first_round,
             });
@@ -137,28 +160,8 @@ pub enum UnsealError {
     Decode(#[from] DecodeError),
     #[error("the sealed state is corrupt, or belongs to another replica")]
     NotAuthentic,
-    #[error(transparent)]
-    Migration(#[from] MigrationError),
-}
-
-/// Why an authentic state contradicts the trust file. Using it could decide one round twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum MigrationError {
-    #[error(
-        "first_round is {first_round}, but the sealed state has reached round {next_round} in protocol version 1, so a stale ledger was migrated; restore that ledger and trust.v1.toml, let release 0.1.0 finish a round, and run `onesum migrate` again"
-    )]
-    FirstRoundTooEarly {
-        first_round: RoundNumber,
-        next_round: RoundNumber,
-    },
-    #[error(
-        "the sealed state has no outcome of round {next_round}, which uses protocol version 1; run release 0.2.0 until this replica has reached round {first_round}, and upgrade then"
-    )]
-    UnfinishedVersion1Round {
-        first_round: RoundNumber,
-        next_round: RoundNumber,
-    },
+    #[error("the sealed state does not fit the trust file: {0}")]
+    Record(#[from] onesum_log::RecordError),
     #[error(
         "the trust file's task has changed since the state was sealed (first_round was {sealed_first_round} and is {first_round}); restore the trust file with which this replica last ran"
     )]

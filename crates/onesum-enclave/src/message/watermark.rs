@@ -1,0 +1,76 @@
+//! The values that aggregators store in the replicas, to detect a ledger that has lost data.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Hashable, MemberSet, RoundNumber, TaskId};
+
+/// The longest [`LedgerMark::content`].
+pub const MAX_LEDGER_MARK_BYTES: usize = 8192;
+
+/// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
+///
+/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    /// The task.
+    pub task_id: TaskId,
+    /// The round.
+    pub round: RoundNumber,
+    /// The committed prefix.
+    pub members: MemberSet,
+    /// What it says of the other devices.
+    pub exclusion: Exclusion,
+}
+
+/// Which devices can no longer join a watermark's round.
+///
+/// Release 0.3 sealed a `bool`, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Exclusion {
+    /// The round is open, and has refused no device.
+    None,
+    /// The round is closed, so the watermark has its whole member list.
+    All,
+    /// The round is open, and has refused `count` devices.
+    Refused {
+        /// At least 1.
+        count: u32,
+        /// The end of a hash chain over their ids, in the order of the round's log.
+        digest: Digest,
+    },
+}
+
+impl Exclusion {
+    /// Whether the round is closed.
+    pub fn is_final(self) -> bool {
+        self == Self::All
+    }
+
+    /// Counts the refused devices that this names.
+    pub fn count_refusals(self) -> u32 {
+        match self {
+            Self::None | Self::All => 0,
+            Self::Refused { count, .. } => count,
+        }
+    }
+}
+
+impl Hashable for Watermark {
+    const CONTEXT: &'static str = "onesum v1 replica watermark";
+}
+
+/// What aggregators record about their ledger outside it. No outcome or recovery erases it.
+///
+/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerMark {
+    /// Opaque to replicas.
+    pub task_digest: Digest,
+    /// Orders the marks, for a replica that catches up.
+    pub sequence: u64,
+    /// Opaque to replicas.
+    pub content: Vec<u8>,
+}
+
+impl Hashable for LedgerMark {
+    const CONTEXT: &'static str = "onesum v2 replica ledger mark";
+}
