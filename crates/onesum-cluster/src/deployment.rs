@@ -1,5 +1,6 @@
 //! Changes to an existing deployment, made with the operator's keys.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use crate::access::open_directory_volume;
 use crate::host::Location;
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
+use crate::owners::read_request;
 use crate::shared_settings::copy_shared_settings;
 use crate::spec::DeploymentSpec;
 use crate::storage_plan::build_store_address;
@@ -49,6 +51,18 @@ impl Deployment {
         })
     }
 
+    /// Whether the files are those of an earlier release.
+    pub fn needs_migration(&self) -> bool {
+        self.trust.has_models.is_none() || self.spec.version != layout::FormatVersion::CURRENT
+    }
+
+    pub(crate) fn require_current_release(&self) -> Result<(), ClusterError> {
+        match self.needs_migration() {
+            true => Err(ClusterError::MigrationRequired(self.directory.clone())),
+            false => Ok(()),
+        }
+    }
+
     /// Reads the key that assigns a model to a round.
     pub fn read_trainer_key(&self) -> Result<SigningKey, ClusterError> {
         files::read_key(&self.authority_directory.join(layout::TRAINER_KEY_FILE))
@@ -65,11 +79,10 @@ impl Deployment {
         let (spec, placement) = self.place_node(self.spec.clone(), Role::Aggregator, location)?;
         let receipt_key =
             files::read_key(&self.authority_directory.join(layout::RECEIPT_KEY_FILE))?;
-        let challenge_key =
-            files::read_key(&self.authority_directory.join(layout::CHALLENGE_KEY_FILE))?;
+        let genesis = read_request(&self.authority_directory.join(layout::GENESIS_FILE))?;
         let source_directory = self.find_aggregator_directory()?;
         self.write_node(spec, &placement, |writer| {
-            writer.write_aggregator(&placement, &receipt_key, &challenge_key)?;
+            writer.write_aggregator(&placement, &receipt_key, &genesis)?;
             source_directory.map_or(Ok(()), |source_directory| {
                 copy_shared_settings(
                     &source_directory,
@@ -112,7 +125,7 @@ impl Deployment {
     }
 
     /// Like [`Self::add_aggregator`], for a store. Its directory is labelled and it enters the cluster
-    /// map, so running aggregators use it as soon as it answers. Three replicas must answer. On one
+    /// map, so running aggregators use it as soon as it answers. A quorum of replicas must answer. On one
     /// host, `program` starts stopped etcd members.
     pub async fn add_store(
         &mut self,
@@ -182,6 +195,31 @@ impl Deployment {
 
     pub(crate) fn find_aggregator_directory(&self) -> Result<Option<PathBuf>, ClusterError> {
         self.spec.find_aggregator_directory(&self.directory)
+    }
+
+    pub(crate) fn write_trust_files(&self) -> Result<Vec<PathBuf>, ClusterError> {
+        let paths = self.list_trust_paths();
+        files::replace_files(&paths, self.trust.to_toml().as_bytes(), files::Mode::Secret)?;
+        Ok(paths)
+    }
+
+    /// Lists the deployment's own trust file last, so that it is never ahead of a host's.
+    pub(crate) fn list_trust_paths(&self) -> Vec<PathBuf> {
+        let nodes = self.spec.topology.nodes.iter();
+        let host_directories: BTreeSet<_> = nodes
+            .map(|node| node.host.resolve_directory(&self.directory))
+            .filter(|directory| *directory != self.directory)
+            .collect();
+        (host_directories.iter().chain([&self.directory]))
+            .map(|directory| directory.join(layout::TRUST_FILE))
+            .collect()
+    }
+
+    pub(crate) fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {
+        let nodes = self.spec.topology.select_nodes(role);
+        nodes
+            .map(|node| node.resolve_directory(&self.directory).join(file_name))
+            .collect()
     }
 
     /// Returns `spec` with a further node, and that node.

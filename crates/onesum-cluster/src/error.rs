@@ -44,17 +44,25 @@ pub enum ClusterError {
     )]
     EtcdUnavailable(onesum_storage::LedgerError),
     #[error(
-        "enclave replica {index} does not answer at {url}, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: start or resume it and let this machine reach its port, or declare it lost with --without-replica {index}"
+        "enclave replica {index} does not answer at {url}, and nothing was changed. It may hold what the ledger lacks, and must sign the recovery: start or resume it and let this machine reach its port, or declare it lost with --without-replica {index}"
     )]
     ReplicaUnreachable { index: u8, url: String },
     #[error(
-        "enclave replica {0} cannot start, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: repair it, or declare it lost with --without-replica {0}. The cause: {1}"
+        "enclave replica {0} cannot start, and nothing was changed. It may hold what the ledger lacks, and must sign the recovery: repair it, or declare it lost with --without-replica {0}. The cause: {1}"
     )]
     ReplicaUnstartable(u8, Box<ClusterError>),
     #[error(
-        "the new epoch has begun, but the replicas did not generate its keys: {0}. Run `onesum recover` again once they are up"
+        "the recovery has begun, but the replicas have not all signed it: {0}. Run `onesum recover` again once they are up"
     )]
-    GenerationFailed(Box<AdminError>),
+    RecoveryIncomplete(Box<AdminError>),
+    #[error(
+        "the replicas have not decided the roster change: {0}. Run the command again once a quorum of them is up and has its permit"
+    )]
+    RosterChangeIncomplete(Box<AdminError>),
+    #[error(
+        "enclave replica {index} {reason}, so no binary was retired; run this command with --activate, and restart that replica first"
+    )]
+    BinaryInUse { index: u8, reason: &'static str },
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error(
@@ -74,7 +82,7 @@ pub enum ClusterError {
     )]
     LedgerMissing,
     #[error(
-        "a recovery needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
+        "this command needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
     )]
     TooFewOwnerKeys(usize),
     #[error("another command is changing {0}; retry when it has finished")]
@@ -130,7 +138,7 @@ pub enum ClusterError {
     )]
     SecretInReadableDirectory(PathBuf),
     #[error(
-        "{0} is still on this machine, and can decrypt every update; copy its host's directory to that host, and delete it here"
+        "{0} is still on this machine, and with a second one decrypts every update; copy its host's directory to that host, and delete it here"
     )]
     OriginalSecretRemains(PathBuf),
 }

@@ -1,6 +1,7 @@
 //! `onesum init`: the key ceremony, which writes every file of a new deployment.
 //!
-//! Every option is validated before the first write, and no existing file is ever replaced.
+//! Every option is validated before the first write, and no existing file is ever replaced. No file is at a
+//! path where a node keeps data, so a copy of the output over a deployment that has run destroys none.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,20 +11,22 @@ use onesum_aggregator::{
     DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS, MemoryBudget,
     MemoryLimit,
 };
-use onesum_crypto::Layout;
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
+use onesum_log::RecoveryBase;
 use onesum_protocol::{
-    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskError,
-    TaskParameters, Trust,
+    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task,
+    TaskParameters, Trust, ValueType,
 };
+use onesum_quorum::LinkRequest;
 use onesum_transport::pki::Authority;
 
 use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, divide_host_memory, measure_spill_share};
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
+use crate::owners::store_request;
 use crate::spec::{AggregatorSettings, DeploymentSpec, StagingLimits};
-use crate::storage_plan::{apply_pending_format_blocking, request_format};
+use crate::storage_plan::request_format;
 use crate::task_keys::TaskKeys;
 use crate::topology::{LOCAL_REPLICATION_FACTOR, Role, Topology};
 use crate::{Backend, ClusterError, Deployment, Host, Link, Node, layout, manifest};
@@ -35,12 +38,13 @@ pub struct InitOptions {
     pub dimension: u32,
     /// The width of each signed value.
     pub value_bits: u32,
+    /// What the values are. A float task needs `value_bits` of 32, and no `norm_bound`.
+    pub value_type: ValueType,
     /// The most members in one round.
     pub max_clients: u32,
     /// The fewest members whose sum is released, from [`MIN_MEMBER_COUNT`] to `max_clients`.
     pub min_member_count: u32,
-    /// The Euclidean norm to which devices clip their updates. The default is the norm of the
-    /// largest update, which clips none.
+    /// The Euclidean norm to which devices clip their updates. By default, none is clipped.
     pub norm_bound: Option<u64>,
     /// The fraction of enrolled devices that each round selects, from 0.000001 to 1.
     pub selection_rate: f64,
@@ -62,11 +66,13 @@ pub struct InitOptions {
     pub tls: bool,
     /// The number of aggregators.
     pub aggregator_count: usize,
+    /// The number of enclave replicas: 4 or 6.
+    pub replica_count: usize,
     /// The number of store servers of the cluster backend.
     pub store_count: usize,
     /// Where the ledger and the blobs are kept.
     pub backend: Backend,
-    /// Separate hosts. They imply `tls` and the cluster backend, and replace both counts.
+    /// Separate hosts. They imply `tls` and the cluster backend, and replace the counts.
     pub hosts: Option<Vec<Host>>,
     /// Each aggregator's memory. The default fits its host at each start.
     pub memory_budget_bytes: Option<u64>,
@@ -82,9 +88,6 @@ pub struct InitOptions {
     pub enrolment_key: Option<PathBuf>,
     /// A deployment that runs beside the new one. Neither may then use a machine of the other's replicas.
     pub earlier_deployment: Option<PathBuf>,
-    /// Whether the local backend's storage is formatted only at the first start, as the cluster
-    /// backend's always is. Until then, the plan can be edited.
-    pub defers_format: bool,
 }
 
 impl InitOptions {
@@ -92,6 +95,7 @@ impl InitOptions {
     pub const DEFAULT: Self = Self {
         dimension: 2_000_000,
         value_bits: 32,
+        value_type: ValueType::Integers,
         max_clients: 65_535,
         min_member_count: MIN_MEMBER_COUNT,
         norm_bound: None,
@@ -105,6 +109,7 @@ impl InitOptions {
         base_port: 7400,
         tls: false,
         aggregator_count: 3,
+        replica_count: 4,
         store_count: LOCAL_REPLICATION_FACTOR,
         backend: Backend::Local,
         hosts: None,
@@ -115,18 +120,7 @@ impl InitOptions {
         enclave_binary: None,
         enrolment_key: None,
         earlier_deployment: None,
-        defers_format: false,
     };
-
-    /// Returns the layout of the task that these options create.
-    pub fn select_layout(&self) -> Result<Layout, TaskError> {
-        Ok(Layout::for_new_task(
-            self.dimension as usize,
-            self.value_bits,
-            self.max_clients,
-            self.norm_bound,
-        )?)
-    }
 }
 
 impl Default for InitOptions {
@@ -168,10 +162,6 @@ pub fn create_deployment_with_routes(
     let mut write_files = || {
         other_tasks.write(&directory.join(layout::AUTHORITY_DIRECTORY))?;
         let nodes = deployment.write(directory, route)?;
-        if topology.backend == Backend::Local && !options.defers_format {
-            let node_directory = topology.nodes[0].resolve_directory(directory);
-            apply_pending_format_blocking(&node_directory.join(layout::CONFIG_FILE))?;
-        }
         if let Some(earlier) = &earlier {
             OtherTasks::read(&earlier.authority_directory)?
                 .with_task(deployment.trust.task.digest(), topology)
@@ -189,7 +179,7 @@ struct NewDeployment {
     ceremony: Ceremony,
     enrolment_key: SigningKey,
     receipt_key: SigningKey,
-    challenge_key: SigningKey,
+    genesis: LinkRequest,
     task_keys: TaskKeys,
     tls_authority: Authority,
     enclave_binary: PathBuf,
@@ -202,11 +192,12 @@ impl NewDeployment {
             None => Topology::plan_one_host(
                 options.backend,
                 options.aggregator_count,
+                options.replica_count,
                 options.store_count,
                 options.base_port,
             )?,
         };
-        let ceremony = Ceremony::generate();
+        let ceremony = Ceremony::generate(topology.count_replicas());
         let enrolment_key = match &options.enrolment_key {
             Some(path) => files::read_key(path)?,
             None => SigningKey::generate(),
@@ -220,8 +211,9 @@ impl NewDeployment {
             enrolment_key: enrolment_key.public_key(),
             voting_keys: ceremony.voting_keys(),
             min_member_count: options.min_member_count,
-            norm_bound: options.select_layout()?.norm_bound(),
+            norm_bound: options.norm_bound,
             first_round: RoundNumber::FIRST,
+            value_type: options.value_type,
         })?;
         let aggregator = choose_aggregator_settings(directory, options, &task)?;
         let enclave_binary = options
@@ -245,6 +237,9 @@ impl NewDeployment {
                 .then(|| tls_authority.certificate_pem().to_owned()),
             task,
         };
+        let base = RecoveryBase::for_new_task(&trust).expect("a new trust file has owner_keys");
+        let [first_owner, second_owner, _] = &task_keys.owner_keys;
+        let genesis = LinkRequest::sign_recovery(base, 0, [(0, first_owner), (1, second_owner)]);
         Ok(Self {
             spec: DeploymentSpec {
                 version: layout::FormatVersion::CURRENT,
@@ -255,7 +250,7 @@ impl NewDeployment {
             ceremony,
             enrolment_key,
             receipt_key,
-            challenge_key: SigningKey::generate(),
+            genesis,
             task_keys,
             tls_authority,
             enclave_binary,
@@ -277,10 +272,6 @@ impl NewDeployment {
         )?;
         write_secret(layout::RECEIPT_KEY_FILE, &self.receipt_key.to_file_bytes())?;
         write_secret(
-            layout::CHALLENGE_KEY_FILE,
-            &self.challenge_key.to_file_bytes(),
-        )?;
-        write_secret(
             layout::TLS_AUTHORITY_KEY_FILE,
             self.tls_authority.private_key_pem().as_bytes(),
         )?;
@@ -290,6 +281,7 @@ impl NewDeployment {
             Mode::Public,
         )?;
         self.task_keys.store_if_absent(&authority)?;
+        store_request(&authority.join(layout::GENESIS_FILE), &self.genesis)?;
         files::write_toml(&authority.join(layout::DEPLOYMENT_FILE), &self.spec)?;
         files::write_file(
             &directory.join(layout::TRUST_FILE),
@@ -309,10 +301,10 @@ impl NewDeployment {
         for placement in &self.spec.topology.nodes {
             match placement.role {
                 Role::Aggregator => {
-                    writer.write_aggregator(placement, &self.receipt_key, &self.challenge_key)?
+                    writer.write_aggregator(placement, &self.receipt_key, &self.genesis)?
                 }
                 Role::Enclave => {
-                    writer.write_enclave(placement, &self.ceremony, &self.enclave_binary)?
+                    writer.write_enclave(placement, &self.ceremony, &self.enclave_binary, &self.genesis)?
                 }
                 Role::Store => writer.write_store(placement)?,
                 Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,
@@ -380,7 +372,7 @@ fn choose_aggregator_settings(
     let budget_bytes = staging
         .spill_bytes
         .saturating_add(staging.memory_bytes.unwrap_or(u64::MAX));
-    let upload_size = task.layout().upload_size();
+    let upload_size = task.compute_upload_size(task.replica_set().replica_count());
     if budget_bytes < upload_size as u64 {
         return Err(ClusterError::InvalidOption(format!(
             "the staging budget is {budget_bytes} bytes, but one upload has {upload_size}; raise the staging memory or spill"

@@ -35,6 +35,8 @@ pub const ETCD_CONFIG_FILE: &str = "etcd.yaml";
 pub const DATA_DIRECTORY: &str = "data";
 /// In an enclave's directory: the secret that stands in for the hardware's keys.
 pub const PLATFORM_SECRET_FILE: &str = "platform.key";
+/// In an enclave's directory: the host's consent to one link, until the replica has used it.
+pub const PERMIT_FILE: &str = "platform.permit";
 /// In an enclave's directory: the measured binary.
 pub const ENCLAVE_BINARY_FILE: &str = "onesum-enclave";
 
@@ -46,9 +48,13 @@ pub const TRAINER_KEY_FILE: &str = "trainer.key";
 pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
-/// In the authority's and each aggregator's directory: the key from which challenges are derived.
-pub const CHALLENGE_KEY_FILE: &str = "challenge.key";
-/// In the authority's directory: every epoch that `onesum recover` has signed.
+/// In the authority's directory: the signed request for the first link.
+pub const GENESIS_FILE: &str = "genesis.bin";
+/// In the authority's directory: the last request that `onesum recover` has signed.
+pub const RECOVERY_FILE: &str = "recovery.bin";
+/// In the authority's directory: the last request that `onesum upgrade-enclave` has signed.
+pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
+/// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";

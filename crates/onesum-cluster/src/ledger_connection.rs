@@ -90,14 +90,7 @@ impl Deployment {
         let access = ClusterAccess {
             trust: directory.join(layout::TRUST_FILE),
             receipt_key: authority_directory.join(layout::RECEIPT_KEY_FILE),
-            enclave_urls: self
-                .spec
-                .list_urls(Role::Enclave)?
-                .try_into()
-                .map_err(|_| {
-                    let path = authority_directory.join(layout::DEPLOYMENT_FILE);
-                    ClusterError::from_contents(&path, "it does not list four replicas")
-                })?,
+            enclave_urls: self.spec.list_urls(Role::Enclave)?,
             internal_tls: ClientTls {
                 authority: authority_directory.join(layout::TLS_AUTHORITY_FILE),
                 certificate: key_path.clone(),

@@ -1,68 +1,104 @@
-//! Gives the replicas their permission to generate a ratchet.
+//! The consent of each replica's host to a link: a genesis, a recovery or a roster change.
+//!
+//! On one host, the command that signs a link also writes the permits. On separate hosts it waits
+//! while each administrator runs `onesum permit`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
+use onesum_admin::{Admin, AdminError};
 use onesum_client::read_trust_file;
 use onesum_launcher::{LauncherConfig, PermitScope, grant_permit};
-use onesum_protocol::{Document, EpochChain, Task};
+use onesum_protocol::{LinkKind, LinkProposal, OWNER_THRESHOLD, Trust, verify_votes};
+use onesum_quorum::LinkRequest;
+use onesum_state::retry::RETRY_INTERVAL;
+use tokio::time::sleep;
 
+use crate::owners::read_request;
 use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, files, layout};
 
-/// Permits the replica with `config_path` to enter the last epoch in the file `epochs_path`, which the
-/// task's owners must have signed. Returns the task in that epoch. The replica may be running.
-pub fn permit_epoch(config_path: &Path, epochs_path: &Path) -> Result<Task, ClusterError> {
+/// How long the operator has to run `onesum permit` on each replica's host.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Permits the replica with `config_path` to support the link in the file `request_path`, which the
+/// task's owners must have signed. Returns that link's proposal. The replica may be running.
+pub fn permit_link(config_path: &Path, request_path: &Path) -> Result<LinkProposal, ClusterError> {
     let config: LauncherConfig = files::read_toml(config_path)?;
     let trust = read_trust_file(config_path.with_file_name("").join(&config.trust))?;
-    let bytes = fs::read(epochs_path).map_err(files::map_io_error("read", epochs_path))?;
-    let reject = |reason: String| ClusterError::from_contents(epochs_path, reason);
-    let chain = EpochChain::from_bytes(&bytes).map_err(|error| reject(error.to_string()))?;
-    let task = (trust
-        .with_epochs(&chain)
-        .map_err(|error| reject(error.to_string()))?)
-    .task;
-    // Epoch 0 needs no signature, so anyone could write a file for it.
-    if task.epoch().is_none() {
-        return Err(reject(
-            "it has no epoch; pass the file that `onesum recover` names".into(),
-        ));
+    let request = read_request(request_path)?;
+    let (LinkRequest::Recovery { owner_votes, .. } | LinkRequest::RosterChange { owner_votes, .. }) =
+        &request;
+    let proposal = request.to_proposal();
+    let reject = |reason: &str| Err(ClusterError::from_contents(request_path, reason));
+    if proposal.roster.deployment_id != trust.task.id().0
+        || verify_votes(owner_votes, &proposal, &trust.owner_keys, OWNER_THRESHOLD).is_err()
+    {
+        return reject("it is not signed by two of the trust file's owner_keys");
+    }
+    // Empty replicas would start a second log with the first one's round numbers.
+    if matches!(proposal.kind, LinkKind::Genesis(_)) && proposal.recovery_count == 0 {
+        return reject("it is the first genesis; pass the file that `onesum recover` names");
     }
     let platform_secret = config_path.with_file_name("").join(&config.platform_secret);
-    grant_permit(&platform_secret, task.digest(), PermitScope::Directory)?;
-    Ok(task)
+    grant_permit(&platform_secret, &proposal, PermitScope::Directory)?;
+    Ok(proposal)
 }
 
 impl Deployment {
-    /// Permits the epoch of `task` in each replica's directory that exists. The epoch's absent replica
-    /// needs its permit only to join later, and its disk may have failed, so that write may fail.
-    pub(crate) fn write_permits(&self, task: &Task) -> Result<(), ClusterError> {
-        let absent_replica = task.epoch().and_then(|epoch| epoch.absent_replica);
-        for node in self.spec.topology.select_nodes(Role::Enclave) {
+    /// On one host, permits `request` in each replica's directory that exists. A replica that is absent from
+    /// a recovery needs its permit only to join later, and its disk may have failed, so that write may fail.
+    pub(crate) fn write_local_permits(&self, request: &LinkRequest) -> Result<(), ClusterError> {
+        let proposal = request.to_proposal();
+        for (index, node) in (0..).zip(self.spec.topology.select_nodes(Role::Enclave)) {
             let directory = node.resolve_directory(&self.directory);
-            if directory.exists()
-                && let Err(error) = write_permit(&directory, &self.spec, task)
+            if !node.host.is_separate_host()
+                && directory.exists()
+                && let Err(error) = write_permit(&directory, &self.spec, &proposal)
             {
-                if Some(node.index) != absent_replica.map(usize::from) {
+                if !proposal.absent_indexes().contains(&index) {
                     return Err(error);
                 }
-                tracing::warn!("the absent replica has no permit: {error}");
+                tracing::warn!("the absent replica {index} has no permit: {error}");
             }
         }
         Ok(())
     }
+
+    /// Completes the ledger's pending link, and returns the trust with that link. On separate hosts it
+    /// calls `request_permits`, and waits for up to [`PERMIT_TIMEOUT`].
+    pub(crate) async fn complete_link(
+        &self,
+        admin: &Admin,
+        request_permits: impl FnOnce(),
+    ) -> Result<Trust, AdminError> {
+        let mut deadline = Instant::now();
+        if self.spec.topology.has_separate_hosts() {
+            request_permits();
+            deadline += PERMIT_TIMEOUT;
+        }
+        loop {
+            match admin.complete_link().await {
+                Err(error) if Instant::now() < deadline => {
+                    tracing::info!("waiting for the replicas: {error}");
+                    sleep(RETRY_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
 }
 
-/// Permits the epoch of `task` to the replica in `node_directory`, and returns the file's path.
+/// Permits `proposal` to the replica in `node_directory`, and returns the file's path.
 pub(crate) fn write_permit(
     node_directory: &Path,
     spec: &DeploymentSpec,
-    task: &Task,
+    proposal: &LinkProposal,
 ) -> Result<PathBuf, ClusterError> {
     let scope = match spec.topology.has_separate_hosts() {
         true => PermitScope::Transferable,
         false => PermitScope::Directory,
     };
     let platform_secret = node_directory.join(layout::PLATFORM_SECRET_FILE);
-    Ok(grant_permit(&platform_secret, task.digest(), scope)?)
+    Ok(grant_permit(&platform_secret, proposal, scope)?)
 }

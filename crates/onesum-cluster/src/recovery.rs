@@ -1,44 +1,39 @@
 //! `onesum recover`: continues a deployment whose replicas were lost or rolled back.
 //!
-//! The owners sign an epoch, and one transaction moves the ledger to that epoch and to a new cluster id.
+//! The owners sign a recovery link, and one transaction gives the ledger that request and a new cluster id.
 //! Aggregators follow the signed chain, as devices do. The stores of any other copy keep the old id, so
 //! the two deployments never share a store.
 //!
-//! A replica enters the epoch only with a permit, which is valid in no copy. The command writes the
-//! permits on one host, and waits for `onesum permit` on separate hosts. Every call signs a new epoch, so
-//! no epoch can get a second ratchet.
+//! A replica signs the link only with a permit, which is valid in no copy. Every call takes a new
+//! `recovery_count`, so no count can get a second log.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{fs, io};
 
-use onesum_admin::{Admin, ReplicaInspection};
-use onesum_protocol::{
-    Certificate, Document, EpochChain, OWNER_THRESHOLD, Outcome, SigningKey, Task,
-};
+use onesum_admin::Admin;
+use onesum_protocol::Task;
+use onesum_quorum::LinkRequest;
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
 use onesum_storage::{LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::access::open_directory_volume;
-use crate::files::{self, Mode};
+use crate::files;
 use crate::ledger_connection::LedgerConnection;
+use crate::owners::{read_request, store_request};
 use crate::readiness::Prober;
 use crate::storage_plan::build_store_address;
 use crate::{ClusterError, Deployment, Role, layout};
-
-/// How long the operator has to run `onesum permit` on each replica's host.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The choices of a recovery.
 #[derive(Clone, Debug, Default)]
 pub struct RecoveryOptions {
     /// Files of the owner's keys, in addition to those in the authority's directory.
     pub owner_key_files: Vec<PathBuf>,
-    /// A replica that is declared lost. The other three begin the epoch without it.
-    pub absent_replica: Option<u8>,
+    /// The replicas that are declared lost: at most one of four, or two of six. They may join later.
+    pub absent_indexes: Vec<u8>,
     /// Whether to recover although an aggregator takes uploads, or only awaits `onesum restore`.
     pub is_forced: bool,
 }
@@ -54,7 +49,7 @@ pub struct RecoveryReport {
 }
 
 impl Deployment {
-    /// Begins a new epoch, and has the replicas generate its keys. On one host the nodes may be stopped.
+    /// Begins a new epoch, and has the replicas sign its link. On one host the nodes may be stopped.
     /// `program` is the `onesum` binary. A call after an error or a crash is safe, and begins another epoch.
     ///
     /// On separate hosts, `request_permits` gets the file for `onesum permit`, and the call waits for that.
@@ -67,71 +62,59 @@ impl Deployment {
         self.require_current_release()?;
         let base_path = (self.trust.build_base_path())
             .map_err(|_| ClusterError::MigrationRequired(self.directory.clone()))?;
+        let absent_indexes = &options.absent_indexes;
         let owner_keys = self.read_owner_keys(&options.owner_key_files)?;
         if !options.is_forced {
             self.require_halt(&base_path).await?;
         }
         let mut connection = self.connect_ledger(program).await?;
         self.require_cluster_map(&connection).await?;
-        let (access, absent_replica) = (&mut connection.access, options.absent_replica);
-        let started = self.start_stopped_replicas(program, absent_replica, access)?;
+        let access = &mut connection.access;
+        let started = self.start_stopped_replicas(program, absent_indexes, access)?;
         let admin = Admin::connect(access).await?;
         // A firewall, or a changed `listen` or certificate, hides an aggregator from the probes.
         if !options.is_forced && admin.is_clock_running().await? {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
-        let inspection = (self.inspect_replicas(&admin, access, &started, absent_replica)).await?;
+        let inspection = (self.inspect_replicas(&admin, access, &started, absent_indexes)).await?;
         if !options.is_forced && admin.compare_with_replicas(&inspection).await?.is_some() {
             return Err(ClusterError::RestoreRequired("this deployment".into()));
         }
-        self.store_later_epoch(&admin, &inspection).await?;
-        let last_outcome = inspection.find_last_outcome();
-        let report =
-            (self.begin_epoch(&admin, access, &owner_keys, last_outcome, absent_replica)).await?;
-
-        let mut deadline = Instant::now();
-        if self.spec.topology.has_separate_hosts() {
-            request_permits(&self.authority_directory.join(layout::EPOCHS_FILE));
-            deadline += PERMIT_TIMEOUT;
-        }
-        loop {
-            match admin.generate_ratchet().await {
-                Ok(()) => return Ok(report),
-                Err(error) if Instant::now() < deadline => {
-                    tracing::info!("waiting for the replicas: {error}")
-                }
-                Err(error) => return Err(ClusterError::GenerationFailed(error.into())),
-            }
-        }
+        let path = self.authority_directory.join(layout::RECOVERY_FILE);
+        let known_request = path.exists().then(|| read_request(&path)).transpose()?;
+        let signing = admin.sign_recovery(
+            owner_keys.each_ref(),
+            known_request.as_ref(),
+            &inspection,
+            absent_indexes,
+        );
+        let request = signing.await?;
+        // Stored first, so that no later recovery has this one's recovery_count.
+        store_request(&path, &request)?;
+        self.write_local_permits(&request)?;
+        let excluded_stores = self.begin_recovery(&admin, access, &request).await?;
+        let trust = (self.complete_link(&admin, || request_permits(&path)).await)
+            .map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
+        Ok(RecoveryReport {
+            task: trust.task,
+            excluded_stores,
+        })
     }
 
-    /// Signs the epoch after the ledger's and after every one that this authority has signed. It then
-    /// moves the ledger to that epoch, with the replicas and stores that are in the deployment's directory.
-    pub(crate) async fn begin_epoch(
+    /// Gives the ledger `request`, and the stores in the deployment's directory the new cluster id.
+    /// Returns the other stores.
+    async fn begin_recovery(
         &self,
         admin: &Admin,
         access: &ClusterAccess,
-        owner_keys: &[SigningKey; OWNER_THRESHOLD],
-        replica_outcome: Option<&Certificate<Outcome>>,
-        absent_replica: Option<u8>,
-    ) -> Result<RecoveryReport, ClusterError> {
-        let path = self.authority_directory.join(layout::EPOCHS_FILE);
-        let known_epochs = read_epochs(&path)?;
-        let signing = admin.sign_recovery(
-            owner_keys.each_ref(),
-            &known_epochs,
-            replica_outcome,
-            absent_replica,
-        );
-        let task = signing.await?.task;
-        // Stored first, so that no later epoch has this one's recovery_count or first round.
-        let chain = task.to_chain();
-        files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
-        if !self.spec.topology.has_separate_hosts() {
-            self.write_permits(&task)?;
+        request: &LinkRequest,
+    ) -> Result<Vec<(StoreId, StoreAddress)>, ClusterError> {
+        let mut own_volumes = Vec::new();
+        for store in admin.read_map().await?.stores.values() {
+            own_volumes.extend(self.open_own_volume(access, &store.address).ok().flatten());
         }
         let mut excluded_stores = Vec::new();
-        for (id, store) in admin.begin_recovery(replica_outcome, &chain).await?.stores {
+        for (id, store) in admin.begin_recovery(request, &own_volumes).await?.stores {
             let adopt_store = async {
                 let Some(volume) = self.open_own_volume(access, &store.address)? else {
                     return Ok(false);
@@ -144,10 +127,7 @@ impl Deployment {
                 excluded_stores.push((id, store.address));
             }
         }
-        Ok(RecoveryReport {
-            task,
-            excluded_stores,
-        })
+        Ok(excluded_stores)
     }
 
     /// Opens the store at `address` if its directory is inside the deployment's, after resolving
@@ -197,25 +177,6 @@ impl Deployment {
         Ok(None)
     }
 
-    pub(crate) fn read_owner_keys(
-        &self,
-        key_files: &[PathBuf],
-    ) -> Result<[SigningKey; OWNER_THRESHOLD], ClusterError> {
-        let stored_files = layout::OWNER_KEY_FILES.map(|name| self.authority_directory.join(name));
-        let mut keys = Vec::<SigningKey>::new();
-        for path in (key_files.iter()).chain(stored_files.iter().filter(|path| path.exists())) {
-            let key = files::read_key(path)?;
-            if !self.trust.owner_keys.contains(&key.public_key()) {
-                let reason = "its key is not one of the trust file's owner_keys";
-                return Err(ClusterError::from_contents(path, reason));
-            }
-            if (keys.iter()).all(|known| known.public_key() != key.public_key()) {
-                keys.push(key);
-            }
-        }
-        (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
-    }
-
     /// A recovery continues the ledger's map. In etcd, an empty ledger may also be a wrong `key_prefix`.
     async fn require_cluster_map(&self, connection: &LedgerConnection) -> Result<(), ClusterError> {
         match read_map(&*connection.ledger).await {
@@ -233,23 +194,6 @@ impl Deployment {
         }
     }
 
-    /// Gives the authority the replicas' chain, unless its own is ahead. An epoch that forked from
-    /// it would turn its published rounds into a gap.
-    async fn store_later_epoch(
-        &self,
-        admin: &Admin,
-        inspection: &ReplicaInspection,
-    ) -> Result<(), ClusterError> {
-        let path = self.authority_directory.join(layout::EPOCHS_FILE);
-        let known_count = read_epochs(&path)?.recovery_count();
-        match inspection.find_later_epoch(&admin.read_trust().await?) {
-            Some(chain) if chain.recovery_count() >= known_count => {
-                files::replace_files(&[path], &chain.to_bytes(), Mode::Public)
-            }
-            _ => Ok(()),
-        }
-    }
-
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
         for placement in self.spec.topology.select_nodes(Role::Aggregator) {
@@ -263,14 +207,6 @@ impl Deployment {
             }
         }
         Ok(())
-    }
-}
-
-fn read_epochs(path: &Path) -> Result<EpochChain, ClusterError> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(EpochChain::default()),
-        bytes => EpochChain::from_bytes(&bytes.map_err(files::map_io_error("read", path))?)
-            .map_err(|error| ClusterError::from_contents(path, error)),
     }
 }
 

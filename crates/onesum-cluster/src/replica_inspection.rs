@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::build_startup_error;
 use crate::ledger_connection::POLL_INTERVAL;
 use crate::process::NodeProcess;
-use crate::{ClusterError, Deployment, Role, ports};
+use crate::readiness::is_listening;
+use crate::{ClusterError, Deployment, Node, Role, ports};
 
 /// A running replica that has not answered after this time counts as unreachable.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,33 +25,33 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// A replica that runs only for this command. Dropping it kills the process.
 pub(crate) struct StartedReplica {
     index: u8,
-    name: String,
+    node: Node,
     process: NodeProcess,
 }
 
 impl Deployment {
-    /// On one host, has `program` run the stopped replicas other than `absent_replica`. `access` then
+    /// On one host, has `program` run the stopped replicas outside `absent_indexes`. `access` then
     /// reaches those directly, since a proxy in its `enclave_urls` may be stopped too.
     pub(crate) fn start_stopped_replicas(
         &self,
         program: &Path,
-        absent_replica: Option<u8>,
+        absent_indexes: &[u8],
         access: &mut ClusterAccess,
     ) -> Result<Vec<StartedReplica>, ClusterError> {
         let mut started = Vec::new();
         let replicas = (0..).zip(self.spec.topology.select_nodes(Role::Enclave));
         for ((index, placement), url) in replicas.zip(&mut access.enclave_urls) {
-            if placement.host.is_separate_host() || Some(index) == absent_replica {
+            if placement.host.is_separate_host() || absent_indexes.contains(&index) {
                 continue;
             }
             let node = self.find_listed_node(placement)?;
             if ports::check_ports(&node).is_ok() {
                 let process = (self.start_node(program, &node))
                     .map_err(|error| ClusterError::ReplicaUnstartable(index, error.into()))?;
-                *url = node.url;
+                *url = node.url.clone();
                 started.push(StartedReplica {
                     index,
-                    name: node.name,
+                    node,
                     process,
                 });
             }
@@ -58,25 +59,25 @@ impl Deployment {
         Ok(started)
     }
 
-    /// Returns the first inspection with a reply of each replica other than `absent_replica`.
+    /// Returns the first inspection with a reply of each replica outside `absent_indexes`.
     pub(crate) async fn inspect_replicas(
         &self,
         admin: &Admin,
         access: &ClusterAccess,
         started: &[StartedReplica],
-        absent_replica: Option<u8>,
+        absent_indexes: &[u8],
     ) -> Result<ReplicaInspection, ClusterError> {
         let start_time = Instant::now();
         loop {
             let inspection = admin.inspect_replicas().await?;
             let silent_index = (inspection.list_unreachable_replicas())
-                .find(|&index| Some(index) != absent_replica);
+                .find(|index| !absent_indexes.contains(index));
             let Some(index) = silent_index else {
                 return Ok(inspection);
             };
             let timeout = match started.iter().find(|replica| replica.index == index) {
                 Some(replica) if replica.process.has_exited() => {
-                    let cause = build_startup_error(&self.directory, &replica.name);
+                    let cause = build_startup_error(&self.directory, &replica.node.name);
                     return Err(ClusterError::ReplicaUnstartable(index, cause.into()));
                 }
                 Some(_) => START_TIMEOUT,
@@ -86,6 +87,19 @@ impl Deployment {
                 let url = access.enclave_urls[usize::from(index)].to_string();
                 return Err(ClusterError::ReplicaUnreachable { index, url });
             }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Waits until each of `started` listens or has exited, for at most [`START_TIMEOUT`].
+pub(crate) async fn wait_for_started_replicas(started: &[StartedReplica]) {
+    let deadline = Instant::now() + START_TIMEOUT;
+    for StartedReplica { node, process, .. } in started {
+        while !process.has_exited()
+            && !is_listening(&node.listen[..]).await
+            && Instant::now() < deadline
+        {
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -1,4 +1,4 @@
-//! Finds a deployment's most valuable secrets on this machine. One platform secret exposes every
+//! Finds a deployment's most valuable secrets on this machine. Two platform secrets expose every
 //! later update, and the authority's keys defeat the member floor and the links' authentication.
 //!
 //! A directory that the process cannot list or enter, such as another user's, counts as empty.

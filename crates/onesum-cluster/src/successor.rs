@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use onesum_admin::Admin;
 use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
-use onesum_protocol::SELECT_ALL_PPM;
+use onesum_crypto::v2;
+use onesum_protocol::{SELECT_ALL_PPM, Task, Version};
 use onesum_storage::TaskSettings;
 use serde::Deserialize;
 
@@ -65,8 +66,9 @@ impl InitOptions {
             value_bits: task.value_bits,
             max_clients: task.max_clients,
             min_member_count: task.min_member_count,
-            norm_bound: trust.task.layout().clipping_bound(),
+            norm_bound: find_clipping_bound(&trust.task),
             selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
+            value_type: task.value_type,
             schema_digest: task.schema_digest,
             has_models: trust.has_models,
             round_seconds: settings.round_seconds,
@@ -85,6 +87,20 @@ impl InitOptions {
             ..Self::DEFAULT
         };
         Ok((options, source))
+    }
+}
+
+/// Returns the task's `norm_bound`, unless it is the one that earlier releases wrote for a task that clips no update.
+fn find_clipping_bound(task: &Task) -> Option<u64> {
+    let parameters = task.parameters();
+    match task.version() {
+        Version::V3 => parameters.norm_bound,
+        Version::V1 | Version::V2 => {
+            let (dimension, value_bits) = (parameters.dimension as usize, parameters.value_bits);
+            v2::Layout::new(dimension, value_bits, parameters.max_clients, parameters.norm_bound)
+                .ok()?
+                .clipping_bound()
+        }
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
-use onesum_launcher::STATE_FILE_NAME;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -145,10 +144,10 @@ impl Supervisor {
                 .partition(|node| {
                     self.histories[&node.name].consecutive_exit_count >= CRASH_LOOP_EXIT_COUNT
                 });
-            // Replicas without a state generate the ratchet, which needs all of them.
+            // The genesis needs every replica, and each erases its permit once it has taken part.
             let can_replace = |other: &Node| {
-                let directory = self.cluster.get_data_directory(&other.name);
-                other.role != Role::Enclave || directory.join(STATE_FILE_NAME).exists()
+                let directory = self.cluster.get_directory().join(&other.name);
+                !directory.join(layout::PERMIT_FILE).exists()
             };
             if let Some(node) = failing.iter().find(|node| {
                 !(starting.iter()).any(|other| other.role == node.role && can_replace(other))

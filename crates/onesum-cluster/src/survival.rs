@@ -3,17 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
+use onesum_protocol::ReplicaSet;
 use onesum_storage::{Zone, assess_store_loss};
 
 use crate::deployment::find_authority_directory;
 use crate::spec::DeploymentSpec;
-use crate::storage_plan::build_storage_plan;
+use crate::storage_plan::plan_stores;
 use crate::topology::{Placement, Topology};
 use crate::{ClusterError, Role, files, layout};
-
-/// This many replicas with their state give the ratchet to the others.
-const SURVIVING_REPLICA_COUNT: usize = QUORUM_SIZE - 1;
 
 /// A store that takes new checkpoints.
 #[derive(Clone, Debug)]
@@ -101,8 +98,7 @@ impl FailureDomains {
     }
 
     fn from_spec(spec: DeploymentSpec) -> Result<Self, ClusterError> {
-        let stores = build_storage_plan(&spec)?
-            .stores
+        let stores = plan_stores(&spec.topology)?
             .into_iter()
             .map(|store| StoreLocation {
                 name: store.name.to_string(),
@@ -167,8 +163,13 @@ impl FailureDomains {
                 _ if lost_count == 0 => Effect::None,
                 // A commit is on a majority of the members.
                 Role::Etcd if remaining_count <= nodes.len() / 2 => Effect::LosesReceipts,
-                Role::Enclave if remaining_count < SURVIVING_REPLICA_COUNT => Effect::LosesReceipts,
-                Role::Enclave if lost_count > REPLICA_COUNT - QUORUM_SIZE => Effect::PausesIntake,
+                // Without a quorum of ballot keys, only a recovery continues the log.
+                Role::Enclave
+                    if ReplicaSet::from_count(nodes.len())
+                        .is_ok_and(|replicas| lost_count > replicas.spare_count()) =>
+                {
+                    Effect::LosesReceipts
+                }
                 _ if remaining_count == 0 => Effect::PausesIntake,
                 _ => Effect::None,
             };

@@ -39,12 +39,12 @@ enum Command {
     /// Start and supervise every node of a deployment on this host
     Up(commands::up::Arguments),
     /// Label the stores of a new deployment, and create its ledger
-    Format(commands::node::Arguments),
+    Format(commands::format::Arguments),
     /// Upgrade a stopped deployment of an earlier release
     Migrate(commands::migrate::Arguments),
     /// Continue a halted deployment in a new epoch, after a public gap
     Recover(commands::recover::Arguments),
-    /// Let a replica on a separate host enter the epoch of a recovery
+    /// Let a replica on a separate host take part in a recovery or a roster change
     Permit(commands::recover::PermitArguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
@@ -64,7 +64,7 @@ enum Command {
     IssueCertificate(commands::issue_certificate::Arguments),
     /// Replace the key that signs receipts, in two steps
     RotateReceiptKey(commands::rollout::RotationArguments),
-    /// Replace the enclave binary, in two steps
+    /// Replace the enclave binary; devices keep their trust file
     UpgradeEnclave(commands::rollout::UpgradeArguments),
     /// Refuse the later uploads of devices
     Revoke(commands::revoke::Arguments),
@@ -90,7 +90,7 @@ enum Command {
     Store(commands::node::ConfinedArguments),
     /// Run one etcd member, confined to its directory
     Etcd(commands::node::ConfinedArguments),
-    /// Time the client, the verifier and the kernels beside their baselines
+    /// Time each role's work on one upload or round
     Bench(commands::bench::Arguments),
     /// Publish a model for devices to download, and assign it to rounds
     PublishModel(commands::publish_model::Arguments),

@@ -39,7 +39,6 @@ impl AccessPolicy {
             &client.private_key,
         ];
         policy.readable_paths.extend(own_files.map(Clone::clone));
-        policy.readable_paths.extend(config.challenge_key.clone());
         policy.allow_peers(&config.enclave_urls);
         match &config.ledger {
             LedgerConfig::Sqlite { path } => {

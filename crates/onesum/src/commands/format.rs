@@ -4,14 +4,29 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use onesum_admin::{Admin, FormatStatus, StoragePlan};
+use onesum_cluster::{apply_pending_format, cancel_pending_format};
 use onesum_state::ClusterAccess;
 use onesum_storage::ClusterId;
 
 use crate::output::print_line;
 use crate::runtime;
 
-pub fn run(arguments: super::node::Arguments) -> anyhow::Result<ExitCode> {
-    let access: ClusterAccess = arguments.load_config()?;
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Do nothing unless this is the deployment's first start
+    #[arg(long, hide = true)]
+    if_pending: bool,
+    #[command(flatten)]
+    aggregator: super::node::Arguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if arguments.if_pending {
+        let config_path = arguments.aggregator.get_config_path();
+        runtime::block_on(async { Ok(apply_pending_format(config_path).await?) })?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let access: ClusterAccess = arguments.aggregator.load_config()?;
     let plan = StoragePlan::load(Path::new(StoragePlan::FILE_NAME))?;
     let cluster_id = ClusterId::generate(&mut rand::rng());
     let status = runtime::block_on(async {
@@ -20,7 +35,7 @@ pub fn run(arguments: super::node::Arguments) -> anyhow::Result<ExitCode> {
             .format(&plan, cluster_id)
             .await?)
     })?;
-    onesum_cluster::cancel_pending_format("config.toml".as_ref())?;
+    cancel_pending_format("config.toml".as_ref())?;
     print_line(match status {
         FormatStatus::Formatted => "the ledger and the stores are formatted",
         FormatStatus::AlreadyFormatted => {

@@ -63,6 +63,9 @@ pub struct Arguments {
     /// Number of aggregators
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.aggregator_count, conflicts_with = "hosts")]
     aggregators: usize,
+    /// Number of enclave replicas: 4 survive the loss of one, and 6 of two
+    #[arg(long, value_name = "N", default_value_t = DEFAULTS.replica_count, conflicts_with = "hosts")]
+    replicas: usize,
     /// Number of stores of the cluster backend: 1, or 3 to 256
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.store_count, conflicts_with = "hosts")]
     stores: usize,
@@ -73,9 +76,6 @@ pub struct Arguments {
     /// TOML file of separate hosts; each gets its own directory under DIR/hosts
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
-    /// Format the local backend's storage at the first `onesum up`, so that storage-plan.toml can be edited
-    #[arg(long)]
-    defer_format: bool,
     /// Each aggregator's memory [default: fits its host or container at each start]
     #[arg(long, value_name = "N")]
     memory_budget_mib: Option<u32>,
@@ -154,10 +154,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         enrolment_key: arguments.enrolment_key.or(base.enrolment_key),
         round_seconds: arguments.round_seconds.unwrap_or(base.round_seconds),
         retained_rounds: arguments.retained_rounds.unwrap_or(base.retained_rounds),
-        defers_format: arguments.defer_format,
         base_port: arguments.base_port,
         tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,
+        replica_count: arguments.replicas,
         store_count: arguments.stores,
         backend: arguments.backend,
         hosts: arguments.hosts.as_deref().map(Host::read_all).transpose()?,
@@ -172,7 +172,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         options.dimension = schema.dimension().try_into()?;
         options.value_bits = schema.task_value_bits();
         let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
-        options.norm_bound = Some(norm_bound.with_context(|| describe_unusable(path))?);
+        options.norm_bound = norm_bound.with_context(|| describe_unusable(path))?;
+        options.value_type = schema.value_type();
         options.schema_digest = Some(schema.digest());
         options.schema_json = schema.to_trust_entry();
         let min_member_count = schema.select_min_member_count(arguments.policy.min_member_count);
@@ -190,7 +191,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         show_path(layout::TRUST_FILE),
         show_path(layout::AUTHORITY_DIRECTORY)
     ))?;
-    let upload_size = options.select_layout()?.upload_size();
+    let task = read_trust_file(arguments.directory.join(layout::TRUST_FILE))?.task;
+    let upload_size = task.compute_upload_size(task.replica_set().replica_count());
     print_line(format_args!("Each upload is {upload_size} bytes."))?;
     let losses = FailureDomains::read(&arguments.directory)?.describe_losses();
     (settings_line.into_iter().chain(losses)).try_for_each(print_line)?;

@@ -9,10 +9,10 @@ use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
     AccessPolicy, ClusterError, Confinement, WritableDirectories, confine_node, find_etcd_program,
-    measure_memory_share, read_toml,
+    layout, measure_memory_share, read_toml,
 };
 use onesum_launcher::LauncherConfig;
-use onesum_storage::StoreConfig;
+use onesum_storage::{LedgerConfig, StoreConfig};
 use onesum_transport::{ServerConfig, raise_open_file_limit};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
@@ -47,7 +47,14 @@ pub struct ConfinedArguments {
 }
 
 pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let config_path = path::absolute(&arguments.node.config)?;
     let mut config: AggregatorConfig = arguments.node.load_config()?;
+    // etcd and store servers may start later, so `onesum up` or the operator formats those.
+    if matches!(config.ledger, LedgerConfig::Sqlite { .. })
+        && Path::new(layout::PENDING_FORMAT_FILE).exists()
+    {
+        format_storage(&config_path)?;
+    }
     fit_open_file_limit(&mut config.server);
     let host_share_bytes = measure_memory_share(Path::new(".."))?;
     heap::configure_for_aggregator();
@@ -99,6 +106,10 @@ pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
 }
 
 impl Arguments {
+    pub fn get_config_path(&self) -> &Path {
+        &self.config
+    }
+
     /// Reads the config file, and makes its directory the working directory.
     pub fn load_config<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         let config = read_toml(&self.config)?;
@@ -131,6 +142,15 @@ impl ConfinedArguments {
         }
         Ok(WritableDirectories::identify(policy))
     }
+}
+
+/// Formats a new deployment's storage in a child process, since this one must start no thread before
+/// it is confined. After a failure, which the child logs, the aggregator runs and stays unready.
+fn format_storage(config_path: &Path) -> anyhow::Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["format", "--if-pending", "--config"]);
+    (command.arg(config_path).status()).context("cannot start `onesum format`")?;
+    Ok(())
 }
 
 /// Runs `serving`, and fails once one of `directories` has been replaced.

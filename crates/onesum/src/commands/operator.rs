@@ -5,7 +5,7 @@ use onesum_state::ClusterAccess;
 
 use crate::runtime;
 
-/// Runs `command` on the ledger of the aggregator's configuration, if three replicas confirm that ledger.
+/// Runs `command` on the ledger of the aggregator's configuration, if a quorum of replicas confirms that ledger.
 pub fn run_on_verified_ledger<T>(
     aggregator: &super::node::Arguments,
     command: impl AsyncFnOnce(&VerifiedLedger<'_>) -> anyhow::Result<T>,

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use onesum_cluster::layout::EPOCHS_FILE;
-use onesum_cluster::{Deployment, RecoveryOptions, permit_epoch};
-use onesum_protocol::{REPLICA_COUNT, Task};
+use onesum_cluster::layout::RECOVERY_FILE;
+use onesum_cluster::{Deployment, RecoveryOptions, permit_link};
+use onesum_protocol::{LinkKind, LinkProposal, get_round_range};
 
 use crate::output::print_line;
 use crate::runtime;
@@ -16,22 +16,29 @@ pub struct Arguments {
     /// The directory from `onesum init`; on separate hosts, its etcd members and replicas must be running
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// An owner's key that is not in DIR/authority; two are needed in all
-    #[arg(long = "owner-key", value_name = "FILE")]
-    owner_key_files: Vec<PathBuf>,
-    /// Declare this replica lost, and begin the epoch without it; it may join later
-    #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..REPLICA_COUNT as i64))]
-    without_replica: Option<u8>,
+    #[command(flatten)]
+    owners: OwnerArguments,
+    /// Declare this replica lost, and recover without it; repeat it for two of six replicas
+    #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..6))]
+    without_replica: Vec<u8>,
     /// Recover although the deployment takes uploads, as it may after a snapshot was reverted
     #[arg(long)]
     force: bool,
 }
 
+/// The arguments of a command that signs a link.
+#[derive(clap::Args)]
+pub struct OwnerArguments {
+    /// An owner's key that is not in DIR/authority; two are needed in all
+    #[arg(long = "owner-key", value_name = "FILE")]
+    pub key_files: Vec<PathBuf>,
+}
+
 #[derive(clap::Args)]
 pub struct PermitArguments {
-    /// The authority's epochs.bin, for a waiting `onesum recover` or for a replica that was absent from it
+    /// The file that a waiting `onesum recover` or `onesum upgrade-enclave` names, or the recovery.bin that a replica was absent from
     #[arg(value_name = "FILE")]
-    epochs_file: PathBuf,
+    request_file: PathBuf,
     /// The replica's config file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -40,30 +47,29 @@ pub struct PermitArguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let options = RecoveryOptions {
-        owner_key_files: arguments.owner_key_files,
-        absent_replica: arguments.without_replica,
+        owner_key_files: arguments.owners.key_files,
+        absent_indexes: arguments.without_replica,
         is_forced: arguments.force,
     };
     let deployment = Deployment::open(&arguments.directory)?;
-    let request_permits = |path: &Path| {
-        let request = format!(
-            "Copy {} to each replica's host, and run `onesum permit FILE --config enclave-N/config.toml` there.\n\
-             This command waits for that, for up to an hour.",
-            path.display()
-        );
-        print_line(request).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    };
     let recovery = async {
         Ok(deployment
             .recover(&program, &options, request_permits)
             .await?)
     };
     let report = runtime::block_on(recovery)?;
-    print_line(describe_epoch(&report.task)?)?;
+    let gap = report.task.epoch().context("the task has no epoch")?.gap();
+    print_line(format_args!(
+        "Epoch {} begins with round {}.\n\
+         The rounds from {} up to that one count as aborted, unless they have a certificate.",
+        report.task.epoch_number(),
+        gap.end,
+        gap.start,
+    ))?;
     print_line("Running nodes follow by themselves, and devices keep their trust file.")?;
-    if let Some(index) = arguments.without_replica {
+    for index in &options.absent_indexes {
         print_line(format_args!(
-            "If replica {index} returns with its state and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {EPOCHS_FILE}."
+            "If replica {index} returns with its state and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {RECOVERY_FILE}."
         ))?;
     }
     if !report.excluded_stores.is_empty() {
@@ -81,19 +87,32 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 pub fn run_permit(arguments: PermitArguments) -> anyhow::Result<ExitCode> {
-    let task = permit_epoch(&arguments.config, &arguments.epochs_file)?;
-    print_line(describe_epoch(&task)?)?;
-    print_line("The replica may now enter that epoch.")?;
+    let proposal = permit_link(&arguments.config, &arguments.request_file)?;
+    print_line(describe_proposal(&proposal))?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_epoch(task: &Task) -> anyhow::Result<String> {
-    let gap = task.epoch().context("the task has no epoch")?.gap();
-    Ok(format!(
-        "Epoch {} begins with round {}.\n\
-         The rounds from {} up to that one count as aborted, unless they have a certificate.",
-        task.epoch_number(),
-        gap.end,
-        gap.start,
-    ))
+/// Tells the operator of separate hosts how to permit the request at `path`.
+pub fn request_permits(path: &Path) {
+    let request = format!(
+        "Copy {} to each replica's host, and run `onesum permit FILE --config enclave-N/config.toml` there.\n\
+         This command waits for that, for up to an hour.",
+        path.display()
+    );
+    print_line(request).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+}
+
+fn describe_proposal(proposal: &LinkProposal) -> String {
+    if proposal.kind == LinkKind::RosterChange {
+        let measurements = proposal.roster.measurements.iter().map(ToString::to_string);
+        let measurements = Vec::from_iter(measurements).join("\n  ");
+        return format!(
+            "The replica may now vote for a roster that accepts these binaries:\n  {measurements}"
+        );
+    }
+    format!(
+        "The replica may now enter the epoch that begins with round {}.\n\
+         Every earlier round without a certificate then counts as aborted.",
+        get_round_range(proposal.recovery_count).start()
+    )
 }

@@ -1,11 +1,14 @@
-//! `onesum rotate-receipt-key` and `onesum upgrade-enclave`: changes that devices must trust first.
+//! `onesum rotate-receipt-key` and `onesum upgrade-enclave`: changes that take several steps.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use onesum_cluster::Deployment;
+use anyhow::Context;
+use onesum_cluster::{Deployment, MeasurementChange};
 
+use super::recover::{OwnerArguments, request_permits};
 use crate::output::print_line;
+use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct RotationArguments {
@@ -25,9 +28,14 @@ pub struct UpgradeArguments {
     /// The new enclave binary [default: onesum-enclave beside this program]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// Second step, once devices and nodes have the new trust file: give the replicas the binary
-    #[arg(long)]
+    /// Second step, once the roster accepts the binary: give it to the replicas
+    #[arg(long, conflicts_with = "retire")]
     activate: bool,
+    /// Last step, once every replica runs the binary: accept no other
+    #[arg(long)]
+    retire: bool,
+    #[command(flatten)]
+    owners: OwnerArguments,
 }
 
 pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
@@ -45,16 +53,17 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
     let binary = (arguments.binary).map_or_else(onesum_launcher::find_enclave_binary, Ok)?;
     let mut deployment = Deployment::open(&arguments.directory)?;
     if arguments.activate {
-        let next_step = "restart the enclaves one at a time";
+        let next_step = "and restart the enclaves one at a time; --retire then removes the old binary from the roster";
         return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
     }
-    let next_step = if deployment.needs_migration() {
-        "give trust.toml to every device, stop every node, and run `onesum migrate`"
-    } else {
-        "give trust.toml to every device, restart the aggregators and enclaves one at a time, and \
-         run this command with --activate"
+    let (change, next_step) = match arguments.retire {
+        false => (MeasurementChange::Add, "and run this command with --activate"),
+        true => (MeasurementChange::RetireOthers, "and restart nothing"),
     };
-    report_step(&deployment.stage_enclave_binary(&binary)?, next_step)
+    let program = std::env::current_exe().context("cannot find the onesum binary")?;
+    let key_files = &arguments.owners.key_files;
+    let change = deployment.change_measurements(&program, &binary, change, key_files, request_permits);
+    report_step(&runtime::block_on(async { Ok(change.await?) })?, next_step)
 }
 
 fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result<ExitCode> {
