@@ -22,8 +22,8 @@ metadata:
   name: enclave
 spec:
   serviceName: enclave
-  replicas: 4
-  # An open port does not show that a replica has caught up. Delete one pod at a time, and wait until `onesum status` shows it as up.
+  replicas: 6
+  # An open port does not show that a replica is a member. Delete one pod at a time, and wait until `onesum status` shows it as voting.
   updateStrategy:
     type: OnDelete
   selector:
@@ -37,7 +37,7 @@ spec:
       tolerations:
         - {key: onesum/role, value: enclave, effect: NoSchedule}
       affinity:
-        # One replica's secret exposes every later update, so it shares its machine with no pod of any role.
+        # Two replicas' secrets expose every update, so a replica shares its machine with no pod of any role.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname

@@ -1,5 +1,5 @@
-//! `onesum bench`: times the client, the verifier and the server's kernels on one core, each beside
-//! its baseline.
+//! `onesum bench`: times the client, the verifier and the server's kernels on one core, and
+//! the rooflines of the aggregator's.
 
 mod operations;
 
@@ -90,6 +90,15 @@ impl Timing {
             median_ms: self.median_ms / item_count as f64,
             max_ms: self.max_ms / item_count as f64,
             ..self
+        }
+    }
+}
+
+impl From<Timing> for Measurement {
+    fn from(timing: Timing) -> Self {
+        Self {
+            timing,
+            baseline: None,
         }
     }
 }
