@@ -4,7 +4,7 @@ kind: StatefulSet
 metadata:
   name: any
 spec:
-  # The first start needs all four replicas, and a quorum of etcd members.
+  # The first start needs every replica, and a quorum of etcd members.
   podManagementPolicy: Parallel
   template:
     spec:

@@ -341,6 +341,16 @@ impl Cluster {
         Ok(self.check_readiness(aggregators).await)
     }
 
+    /// Whether an aggregator of this host has read a ledger without a link.
+    pub(crate) async fn is_genesis_pending(&self) -> bool {
+        for node in (self.nodes.iter()).filter(|node| node.role == Role::Aggregator) {
+            if let Some(status) = self.prober.fetch_status(node).await {
+                return status.has_pending_link && status.link_count == 0;
+            }
+        }
+        false
+    }
+
     /// Returns the first of `nodes` that is not ready, with the reason.
     async fn check_readiness(&self, nodes: Vec<&Node>) -> Result<(), String> {
         for node in nodes {

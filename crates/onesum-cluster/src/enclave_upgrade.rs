@@ -41,11 +41,15 @@ impl Deployment {
         self.require_current_release()?;
         let measurement = measure_binary(binary)?;
         let owner_keys = self.read_owner_keys(owner_key_files)?;
+        self.format_local_storage().await?;
         let mut connection = self.connect_ledger(program).await?;
         let access = &mut connection.access;
         let started = self.start_stopped_replicas(program, &[], access)?;
         let admin = Admin::connect(access).await?;
         wait_for_started_replicas(&started).await;
+        if admin.read_trust().await?.task.links().is_empty() {
+            admin.complete_link().await?;
+        }
         let ledger = admin.verify_ledger().await?;
         if change == MeasurementChange::RetireOthers {
             require_measurement(&admin.inspect_replicas().await?, measurement)?;
@@ -64,7 +68,7 @@ impl Deployment {
         self.write_trust_files()
     }
 
-    /// Makes the staged `binary` that of every replica.
+    /// Makes the staged `binary` that of every replica, after writing the trust files that list it.
     pub fn activate_enclave_binary(&self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
         self.require_current_release()?;
         let contents = read_compatible_binary(binary)?;
@@ -75,9 +79,10 @@ impl Deployment {
                 binary.display()
             )));
         }
+        let trust_paths = self.write_trust_files()?;
         let paths = self.list_node_paths(Role::Enclave, layout::ENCLAVE_BINARY_FILE);
         replace_files(&paths, &contents, Mode::Executable)?;
-        Ok(paths)
+        Ok([trust_paths, paths].concat())
     }
 
     pub(crate) fn has_incompatible_enclave_binary(&self) -> bool {

@@ -35,8 +35,6 @@ pub const ETCD_CONFIG_FILE: &str = "etcd.yaml";
 pub const DATA_DIRECTORY: &str = "data";
 /// In an enclave's directory: the secret that stands in for the hardware's keys.
 pub const PLATFORM_SECRET_FILE: &str = "platform.key";
-/// In an enclave's directory: the host's consent to one link, until the replica has used it.
-pub const PERMIT_FILE: &str = "platform.permit";
 /// In an enclave's directory: the measured binary.
 pub const ENCLAVE_BINARY_FILE: &str = "onesum-enclave";
 

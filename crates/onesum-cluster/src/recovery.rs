@@ -67,6 +67,7 @@ impl Deployment {
         if !options.is_forced {
             self.require_halt(&base_path).await?;
         }
+        self.format_local_storage().await?;
         let mut connection = self.connect_ledger(program).await?;
         self.require_cluster_map(&connection).await?;
         let access = &mut connection.access;

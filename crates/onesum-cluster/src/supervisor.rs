@@ -144,13 +144,12 @@ impl Supervisor {
                 .partition(|node| {
                     self.histories[&node.name].consecutive_exit_count >= CRASH_LOOP_EXIT_COUNT
                 });
-            // The genesis needs every replica, and each erases its permit once it has taken part.
-            let can_replace = |other: &Node| {
-                let directory = self.cluster.get_directory().join(&other.name);
-                !directory.join(layout::PERMIT_FILE).exists()
-            };
+            // The genesis needs every replica.
+            let needs_all = failing.iter().any(|node| node.role == Role::Enclave)
+                && self.cluster.is_genesis_pending().await;
             if let Some(node) = failing.iter().find(|node| {
-                !(starting.iter()).any(|other| other.role == node.role && can_replace(other))
+                (needs_all && node.role == Role::Enclave)
+                    || starting.iter().all(|other| other.role != node.role)
             }) {
                 return Err(build_startup_error(
                     self.cluster.get_directory(),

@@ -41,7 +41,7 @@ pub struct UpgradeArguments {
 pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
     let mut deployment = Deployment::open(&arguments.directory)?;
     if arguments.activate {
-        let next_step = "restart the aggregators one at a time";
+        let next_step = "and restart the aggregators one at a time";
         return report_step(&deployment.activate_receipt_key()?, next_step);
     }
     let next_step = "give trust.toml to every device, restart the aggregators one at a time, and \
@@ -58,7 +58,7 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
     }
     let (change, next_step) = match arguments.retire {
         false => (MeasurementChange::Add, "and run this command with --activate"),
-        true => (MeasurementChange::RetireOthers, "and restart nothing"),
+        true => (MeasurementChange::RetireOthers, "so that its launcher starts no other binary"),
     };
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let key_files = &arguments.owners.key_files;

@@ -7,16 +7,30 @@ use std::ops::Range;
 use std::process::Stdio;
 
 use onesum_protocol::api::CURRENT_ROUND_PATH;
-use onesum_protocol::{Document, EpochChain};
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{ChildGuard, Workspace, list_files, probe_url};
+use crate::support::{ChildGuard, Supervisor, Workspace, list_files, probe_url};
 
 const SAMPLE_HOSTS: &str = include_str!("../../../../deploy/hosts.toml");
-const HOST_NAMES: [&str; 7] = [
-    "host-a", "host-b", "host-c", "host-d", "host-e", "host-f", "host-g",
+const HOST_NAMES: [&str; 9] = [
+    "host-a", "host-b", "host-c", "host-d", "host-e", "host-f", "host-g", "host-h", "host-i",
 ];
+
+/// Moves each host's directory out of the deployment's, starts it, and waits until all are ready.
+fn start_hosts(workspace: &Workspace) -> [Supervisor; 9] {
+    let mut supervisors = HOST_NAMES.map(|name| start_host(workspace, name));
+    for supervisor in &mut supervisors {
+        supervisor.wait_until_ready();
+    }
+    supervisors
+}
+
+fn start_host(workspace: &Workspace, name: &str) -> Supervisor {
+    let directory = workspace.resolve("task/hosts").join(name);
+    fs::rename(directory, workspace.resolve(name)).unwrap();
+    workspace.start_supervisor(name)
+}
 
 fn create_hosts() -> Workspace {
     let workspace = Workspace::new();
@@ -26,11 +40,11 @@ fn create_hosts() -> Workspace {
 }
 
 #[test]
-fn hosts_share_no_secret_but_the_aggregators_receipt_and_challenge_keys() {
+fn hosts_share_no_secret_but_the_aggregators_receipt_key() {
     let workspace = create_hosts();
     let mut secrets = BTreeSet::new();
     for path in list_files(&workspace.resolve("task")) {
-        if path.ends_with("receipt.key") || path.ends_with("challenge.key") {
+        if path.ends_with("receipt.key") {
             let owner = path
                 .parent()
                 .unwrap()
@@ -72,23 +86,15 @@ fn hosts_share_no_secret_but_the_aggregators_receipt_and_challenge_keys() {
 #[test]
 fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
     let workspace = create_hosts();
-    let start_host = |name: &str| {
-        fs::rename(
-            workspace.resolve("task/hosts").join(name),
-            workspace.resolve(name),
-        )
-        .unwrap();
-        workspace.start_supervisor(name)
-    };
-    let mut supervisors = HOST_NAMES.map(start_host);
+    let mut supervisors = start_hosts(&workspace);
     let process_counts = supervisors
         .each_mut()
         .map(|supervisor| supervisor.wait_until_ready().len());
-    assert_eq!(process_counts, [3, 3, 3, 1, 1, 1, 1]);
+    assert_eq!(process_counts, [3, 3, 3, 1, 1, 1, 1, 1, 1]);
 
     workspace.expect_failure("add-aggregator task", 2, "separate hosts");
     workspace.expect_failure(
-        "add-aggregator task --host host-a --address 127.0.1.9",
+        "add-aggregator task --host host-a --address 127.0.1.11",
         2,
         "127.0.1.1",
     );
@@ -97,13 +103,13 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         2,
         "its own machine",
     );
-    workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8 --zone a");
-    workspace.expect_success("add-store task --host host-h --address 127.0.1.8");
-    let mut added = start_host("host-h");
+    workspace.expect_success("add-aggregator task --host host-j --address 127.0.1.10 --zone a");
+    workspace.expect_success("add-store task --host host-j --address 127.0.1.10");
+    let mut added = start_host(&workspace, "host-j");
     let url = added.wait_until_ready().remove(0).url;
     assert_eq!(
         url,
-        format!("https://127.0.1.8:{}", workspace.get_base_port())
+        format!("https://127.0.1.10:{}", workspace.get_base_port())
     );
     let trust = workspace.read_trust();
     let base_path = trust.build_base_path().unwrap();
@@ -139,7 +145,7 @@ fn invalid_hosts_files_write_nothing() {
             "[\"enclave\"]",
             "[]",
             2,
-            "3 enclave nodes; expected exactly 4",
+            "5 enclave nodes; expected 4 or 6",
         ),
         ("\"etcd\"", "\"etcd\", \"etcd\"", 2, "4 etcd nodes"),
         ("\"store\"", "\"store\", \"store\"", 2, "its own machine"),
@@ -147,8 +153,8 @@ fn invalid_hosts_files_write_nothing() {
         ("host-d", "../d", 2, "host name"),
         ("zone = \"a\"", "zone = \"a b\"", 1, "invalid zone \"a b\""),
         ("zone = \"a\"", "", 2, "host host-a has no zone"),
-        ("zone = \"d\"", "zone = \"A\"", 2, "differ only in case"),
-        ("zone = \"d\"", "", 2, "host host-g has no zone"),
+        ("zone = \"c\"", "zone = \"A\"", 2, "differ only in case"),
+        ("9\"\nzone = \"c\"", "9\"", 2, "host host-i has no zone"),
         (
             "192.0.2.2",
             "192.0.2.1",
@@ -194,12 +200,12 @@ fn replica_that_shares_a_machine_is_refused() {
         expect_refusal(SAMPLE_HOSTS.replacen(r#"["enclave"]"#, &roles, 1));
     }
     for (first, second) in [
-        ("192.0.2.9", "192.0.2.9"),
-        ("192.0.2.9", "::ffff:192.0.2.9"),
+        ("192.0.2.11", "192.0.2.11"),
+        ("192.0.2.11", "::ffff:192.0.2.11"),
         ("2001:db8::1", "2001:DB8:0::1"),
         ("a.test", "A.test."),
         ("localhost", "127.0.0.1"),
-        ("192.0.2.9", "a.test\"\nlisten = \"192.0.2.9"),
+        ("192.0.2.11", "a.test\"\nlisten = \"192.0.2.11"),
     ] {
         // The address of an aggregator's host, and that of another replica's.
         for other_address in ["192.0.2.1", "192.0.2.5"] {
@@ -216,7 +222,7 @@ fn replica_that_shares_a_machine_is_refused() {
 fn aggregator_is_not_added_to_a_replicas_machine() {
     let workspace = create_hosts();
     let files = list_files(&workspace.resolve("task/hosts"));
-    for name in ["host-d", "host-h"] {
+    for name in ["host-d", "host-j"] {
         let command = format!("add-aggregator task --host {name} --address 127.0.1.4");
         workspace.expect_failure(&command, 2, "would share a machine with enclave-0");
     }
@@ -226,10 +232,10 @@ fn aggregator_is_not_added_to_a_replicas_machine() {
 #[test]
 fn added_node_has_the_zone_of_its_host() {
     let workspace = create_hosts();
-    let command = "add-aggregator task --host host-h --address 127.0.1.8";
-    workspace.expect_failure(command, 2, "host host-h has no zone");
+    let command = "add-aggregator task --host host-j --address 127.0.1.10";
+    workspace.expect_failure(command, 2, "host host-j has no zone");
     workspace.expect_success(&format!("{command} --zone e"));
-    workspace.expect_failure(&format!("{command} --zone a"), 2, "host host-h in zone e");
+    workspace.expect_failure(&format!("{command} --zone a"), 2, "host host-j in zone e");
     workspace.expect_success(command);
 
     let file: toml::Table = (workspace
@@ -251,7 +257,7 @@ fn removed_aggregator_frees_its_port_and_gets_no_new_secret() {
         let url = format!("https://{address}:{};", workspace.get_base_port());
         assert!(output.contains(&url), "{output}");
     };
-    add_aggregator("first", "127.0.1.9");
+    add_aggregator("first", "127.0.1.11");
     workspace.expect_failure(
         "remove-aggregator task aggregator-0",
         2,
@@ -262,7 +268,7 @@ fn removed_aggregator_frees_its_port_and_gets_no_new_secret() {
         workspace.expect_success(&format!("remove-aggregator task {name}"));
     }
     assert!(!(workspace.read_text("task/hosts/host-a/nodes.toml")).contains("aggregator"));
-    add_aggregator("second", "127.0.1.9");
+    add_aggregator("second", "127.0.1.11");
     // The store and the etcd member of this host have higher ports.
     add_aggregator("host-a", "127.0.1.1");
 
@@ -283,7 +289,7 @@ fn tasks_that_run_side_by_side_share_no_machine_of_a_replica() {
     let first_hosts = workspace.read_text("hosts.toml");
     // Only the machines without a replica are those of the first task.
     let move_replicas = |subnet: u8| {
-        (4..=7).fold(first_hosts.clone(), |hosts, number| {
+        (4..=9).fold(first_hosts.clone(), |hosts, number| {
             hosts.replace(&format!("0.1.{number}"), &format!("0.{subnet}.{number}"))
         })
     };
@@ -317,9 +323,9 @@ fn tasks_that_run_side_by_side_share_no_machine_of_a_replica() {
 #[test]
 fn command_that_needs_a_missing_secret_fails_and_writes_nothing() {
     let workspace = create_hosts();
-    let addition = "add-aggregator task --host host-h --address 127.0.1.8 --zone a";
+    let addition = "add-aggregator task --host host-j --address 127.0.1.10 --zone a";
     for (name, command) in [
-        ("challenge.key", addition),
+        ("genesis.bin", addition),
         ("receipt.key", addition),
         ("tls-authority.key", addition),
         ("enrolment.key", "init next --from task"),
@@ -331,18 +337,6 @@ fn command_that_needs_a_missing_secret_fails_and_writes_nothing() {
         assert_eq!(list_files(&workspace.resolve("task/hosts")), files);
         fs::rename(workspace.resolve(name), &path).unwrap();
     }
-}
-
-#[test]
-fn rotation_replaces_the_challenge_key_even_if_the_authority_has_lost_it() {
-    let workspace = create_hosts();
-    let read_key = |directory: &str| fs::read(workspace.resolve(directory).join("challenge.key"));
-    let old_key = read_key("task/authority").unwrap();
-    fs::remove_file(workspace.resolve("task/authority/challenge.key")).unwrap();
-    workspace.expect_success("rotate-receipt-key task");
-    workspace.expect_success("rotate-receipt-key task --activate");
-    let new_key = read_key("task/hosts/host-b/aggregator-1").unwrap();
-    assert!(new_key != old_key && new_key == read_key("task/authority").unwrap());
 }
 
 #[test]
@@ -386,64 +380,52 @@ fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
         let path = format!("task/hosts/{host}/aggregator-{index}/config.toml");
         edit_file(&path, "\"onesum/\"", "\"other/\"");
     }
-    let mut supervisors =
-        HOST_NAMES.map(|name| workspace.start_supervisor(&format!("task/hosts/{name}")));
-    for supervisor in &mut supervisors {
-        supervisor.wait_until_ready();
-    }
+    let _supervisors = start_hosts(&workspace);
 
     workspace.expect_failure("recover task --force", 1, "key_prefix");
     let setting = "[aggregator]\nkey_prefix = \"other/\"\n";
     edit_file("task/authority/deployment.toml", "[aggregator]\n", setting);
-    let output = recover_with_permits(&workspace, "", 0..4);
+    let output = run_with_permits(&workspace, "recover task --force", 0..6);
     assert!(output.contains("Epoch 1 "), "{output}");
 }
 
-/// Runs a forced recovery, permits its epoch at `replica_indexes`, and returns its output.
-fn recover_with_permits(
-    workspace: &Workspace,
-    options: &str,
-    replica_indexes: Range<usize>,
-) -> String {
-    let mut command = workspace.build_command(&format!("recover task --force {options}"));
-    let mut recovery = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(recovery.0.stdout.take().unwrap())
+/// Runs a command that signs a link, permits that at `replica_indexes`, and returns the rest of its output.
+fn run_with_permits(workspace: &Workspace, command: &str, replica_indexes: Range<usize>) -> String {
+    let mut command = workspace.build_command(command);
+    let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(process.0.stdout.take().unwrap())
         .lines()
         .map(Result::unwrap);
     let request = lines.next().unwrap();
-    assert!(
-        request.starts_with("Copy task/authority/epochs.bin "),
-        "{request}"
-    );
+    let (path, _) = (request.strip_prefix("Copy ").and_then(|rest| rest.split_once(' '))).expect(&request);
     for index in replica_indexes {
         assert!(
-            recovery.0.try_wait().unwrap().is_none(),
+            process.0.try_wait().unwrap().is_none(),
             "replica {index} needed no permit"
         );
         let config = format!(
-            "task/hosts/{}/enclave-{index}/config.toml",
+            "{}/enclave-{index}/config.toml",
             HOST_NAMES[3 + index]
         );
         workspace.expect_success(&format!(
-            "permit task/authority/epochs.bin --config {config}"
+            "permit {path} --config {config}"
         ));
     }
     let output = Vec::from_iter(lines).join("\n");
-    assert!(recovery.0.wait().unwrap().success(), "{output}");
+    assert!(process.0.wait().unwrap().success(), "{output}");
     output
 }
 
 #[test]
 fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     let workspace = create_hosts();
-    let start_host = |name: &str| workspace.start_supervisor(&format!("task/hosts/{name}"));
-    let mut supervisors = HOST_NAMES.map(start_host);
-    for supervisor in &mut supervisors {
-        supervisor.wait_until_ready();
+    let mut supervisors = start_hosts(&workspace);
+    for supervisor in &mut supervisors[7..] {
+        supervisor.stop(Signal::TERM);
     }
-    supervisors[6].stop(Signal::TERM);
-    workspace.expect_failure("recover task --force", 1, "replica 3 does not answer");
-    let output = recover_with_permits(&workspace, "--without-replica 3", 0..3);
+    let command = "recover task --force --without-replica 4";
+    workspace.expect_failure(command, 1, "replica 5 does not answer");
+    let output = run_with_permits(&workspace, &format!("{command} --without-replica 5"), 0..4);
     assert!(output.contains("Epoch 1 "), "{output}");
     let commands = Vec::from_iter(
         output
@@ -453,7 +435,7 @@ fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     assert_eq!(commands.len(), 3, "{output}");
     for command in commands {
         workspace.expect_success(
-            &command.replace("CONFIG", "task/hosts/host-b/aggregator-1/config.toml"),
+            &command.replace("CONFIG", "host-b/aggregator-1/config.toml"),
         );
     }
 
@@ -463,22 +445,48 @@ fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     wait_until("the new epoch's first round opens", || {
         (runtime.block_on(client.fetch_open_round()))
-            .is_ok_and(|open| open.round.task().digest() != trust.task.digest())
+            .is_ok_and(|open| open.round.task().epoch_digest() != trust.task.epoch_digest())
     });
 }
 
 #[test]
-fn permit_needs_an_epoch_that_the_owners_of_this_task_signed() {
+fn rollout_waits_for_permits_and_writes_only_the_files_to_copy() {
+    let workspace = create_hosts();
+    let _supervisors = start_hosts(&workspace);
+    workspace.write_new_enclave_binary();
+    let command = "upgrade-enclave task --binary new-enclave";
+    // A quorum's permits suffice.
+    run_with_permits(&workspace, command, 0..4);
+    workspace.expect_success(&format!("{command} --activate"));
+    for suffix in ["", "--activate"] {
+        workspace.expect_success(&format!("rotate-receipt-key task {suffix}"));
+    }
+    for (host, file) in [
+        ("host-a", ("aggregator-0/receipt.key", "task/authority/receipt.key")),
+        ("host-d", ("enclave-0/onesum-enclave", "new-enclave")),
+    ] {
+        let host = workspace.resolve("task/hosts").join(host);
+        let expected = [file, ("trust.toml", "task/trust.toml")];
+        assert_eq!(list_files(&host), expected.map(|(path, _)| host.join(path)));
+        for (copy, original) in expected {
+            let original = fs::read(workspace.resolve(original)).unwrap();
+            assert!(fs::read(host.join(copy)).unwrap() == original, "{copy}");
+        }
+    }
+}
+
+#[test]
+fn permit_needs_a_later_link_that_the_owners_of_this_task_signed() {
     let (workspace, other) = (create_hosts(), Workspace::with_deployment(""));
     other.expect_success("recover task --force");
     let permit_path = workspace.resolve("task/hosts/host-d/enclave-0/platform.permit");
     fs::remove_file(&permit_path).unwrap();
     for (contents, expected_message) in [
         (
-            fs::read(other.resolve("task/authority/epochs.bin")).unwrap(),
-            "epoch",
+            fs::read(other.resolve("task/authority/recovery.bin")).unwrap(),
+            "not signed by two",
         ),
-        (EpochChain::default().to_bytes(), "it has no epoch"),
+        (fs::read(workspace.resolve("task/authority/genesis.bin")).unwrap(), "it is the first genesis"),
         (b"text".to_vec(), "file.bin is invalid"),
     ] {
         workspace.write_file("file.bin", contents);

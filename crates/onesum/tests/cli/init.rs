@@ -6,7 +6,7 @@ use onesum_admin::Admin;
 use onesum_client::read_key_file;
 use onesum_cluster::read_cluster_access;
 use onesum_cluster::{Deployment, layout};
-use onesum_protocol::{TaskParameters, Trust};
+use onesum_protocol::{TaskParameters, Trust, ValueType};
 use onesum_storage::TaskSettings;
 use rustix::process::Signal;
 
@@ -28,10 +28,10 @@ fn defaults_describe_the_full_size_task() {
         ),
         (2_000_000, 32, 65_535, 1_000_000)
     );
-    assert_eq!((trust.version, task.first_round.0), (2, 1));
+    assert_eq!((trust.version, task.first_round.0), (3, 1));
     assert_eq!(
         (task.min_member_count, task.norm_bound),
-        (1_000, Some(3_037_000_499_977))
+        (1_000, None)
     );
     assert_eq!(trust.tls_authority, None);
     assert!(
@@ -94,8 +94,8 @@ fn a_schema_sets_the_dimension_the_norm_bound_and_the_digest() {
         workspace.read_trust().task,
     );
     schema.check_task(&task).unwrap();
-    assert!(task.layout().norm_bound().is_some());
-    let expected = format!("Each upload is {} bytes.", task.layout().upload_size());
+    assert!(task.parameters().norm_bound.is_some());
+    let expected = format!("Each upload is {} bytes.", task.compute_upload_size(4));
     assert!(output.contains(&expected), "{output}");
 
     let command = "init other --schema model.json --norm-bound 5";
@@ -107,6 +107,34 @@ fn a_schema_sets_the_dimension_the_norm_bound_and_the_digest() {
     workspace.expect_failure("init other --schema model.json", 1, "format version 1");
     workspace.write_file("model.json", text.replace("float32", "complex64"));
     workspace.expect_failure("init other --schema model.json", 1, "complex64");
+}
+
+#[test]
+fn a_schema_of_this_release_makes_a_float_task_whose_uploads_fit_the_replica_count() {
+    let text = r#"{"version": 3, "noise_multiplier": 0, "value_bits": 24, "max_weight": 10, "clip": 0.5,
+                   "tensors": [{"name": "weight", "dtype": "float32", "shape": [30, 40]}]}"#;
+    let workspace = Workspace::new();
+    workspace.write_file("model.json", text);
+    let output = workspace.expect_success("init task --schema model.json --replicas 6");
+    let task = workspace.read_trust().task;
+    (onesum_tensors::Schema::from_json(text).unwrap().check_task(&task)).unwrap();
+    assert!(matches!(task.parameters().value_type, ValueType::Floats { .. }));
+    assert_eq!(task.voting_keys().len(), 6);
+    let expected = format!("Each upload is {} bytes.", task.compute_upload_size(6));
+    assert!(output.contains(&expected) && output.contains("enclave-5"), "{output}");
+}
+
+#[test]
+fn no_file_is_at_a_path_where_a_node_keeps_data() {
+    for options in ["", "--backend cluster"] {
+        let workspace = Workspace::with_deployment(options);
+        let directory = workspace.resolve("task");
+        for path in list_files(&directory) {
+            let mut names = path.strip_prefix(&directory).unwrap().iter();
+            let is_data = |name| name == layout::STORAGE_DIRECTORY || name == layout::DATA_DIRECTORY;
+            assert!(!names.any(is_data), "{}", path.display());
+        }
+    }
 }
 
 #[test]
@@ -130,8 +158,8 @@ fn secrets_are_readable_only_by_their_owner() {
     let workspace = Workspace::with_deployment("--tls --backend cluster");
     let mut secrets = list_files(&workspace.resolve("task"));
     secrets.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
-    // The authority has 9, each aggregator 4, each enclave 2, and each store and etcd member 1.
-    assert_eq!(secrets.len(), 9 + 3 * 4 + 4 * 2 + 6);
+    // The authority has 8, each aggregator 3, each enclave 2, and each store and etcd member 1.
+    assert_eq!(secrets.len(), 8 + 3 * 3 + 4 * 2 + 6);
     for path in secrets {
         assert_eq!(get_mode(&path), 0o600, "{}", path.display());
     }
@@ -152,6 +180,8 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
         ("--base-port 65533", "65535"),
         ("--selection-rate 1.5", "selection_rate"),
         ("--selection-rate NaN", "selection_rate"),
+        ("--replicas 5", "5 enclave nodes; expected 4 or 6"),
+        ("--replicas 4000000000", "4000000000 enclave nodes"),
         ("--aggregators 0", "0 aggregator nodes"),
         ("--aggregators 4000000000", "4000000000 aggregator nodes"),
         ("--schema model.json --dimension 5", "--schema"),
@@ -227,7 +257,7 @@ fn task_from_an_earlier_deployment_keeps_every_setting_that_is_not_given() {
     );
     let expected = TaskParameters {
         dimension: 200,
-        voting_keys: new.task.parameters().voting_keys,
+        voting_keys: new.task.parameters().voting_keys.clone(),
         ..old.task.parameters().clone()
     };
     assert_eq!(*new.task.parameters(), expected);
@@ -265,8 +295,9 @@ fn task_from_a_deployment_whose_ledger_is_down_names_the_settings_that_it_used()
     assert_eq!(read_task_settings(&workspace, "next").round_seconds, 77);
 }
 
-/// Reads the settings in the cluster map of the deployment in `directory`.
+/// Formats the deployment in `directory`, and reads the settings in its cluster map.
 fn read_task_settings(workspace: &Workspace, directory: &str) -> TaskSettings {
+    workspace.expect_success(&format!("format --config {directory}/aggregator-0/config.toml"));
     let config_path = workspace
         .resolve(directory)
         .join("aggregator-0/config.toml");
@@ -311,13 +342,15 @@ fn trust_file_is_private_because_it_holds_the_url_key() {
 }
 
 #[test]
-fn a_task_without_a_chosen_bound_has_that_of_its_largest_update() {
-    let workspace = Workspace::with_deployment("--value-bits 16");
-    workspace.expect_success("init next --from task --dimension 400");
-    for (directory, expected) in [("task", 10 << 15), ("next", 20 << 15)] {
-        let text = workspace.read_text(&format!("{directory}/trust.toml"));
-        let trust = onesum_protocol::Trust::from_toml(&text).unwrap();
-        assert_eq!(trust.task.layout().norm_bound(), Some(expected));
+fn a_larger_successor_of_a_task_without_a_chosen_bound_clips_no_update() {
+    // Release 0.4.0 wrote the norm of the largest update as the bound.
+    let earlier = Workspace::new();
+    onesum_testing::extract_fixture("v2/release-0.4", &earlier.resolve(""));
+    assert!(earlier.read_trust().task.parameters().norm_bound.is_some());
+    for workspace in [earlier, Workspace::with_deployment("--value-bits 16")] {
+        workspace.expect_success("init next --from task --dimension 400000");
+        let trust = Trust::from_toml(&workspace.read_text("next/trust.toml")).unwrap();
+        assert_eq!(trust.task.parameters().norm_bound, None);
     }
 }
 

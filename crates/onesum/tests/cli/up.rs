@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::process::Stdio;
 
 use onesum_cluster::{ProcessEntry, Role};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{Workspace, is_alive, list_files, probe_url, read_process_field, send_signal};
+use crate::support::{ChildGuard, Workspace, is_alive, list_files, probe_url, read_process_field, send_signal};
 
 fn is_offering_round(workspace: &Workspace, aggregator: &ProcessEntry) -> bool {
     let trust = workspace.read_trust();
@@ -261,7 +262,7 @@ fn only_the_first_start_formats_the_storage() {
                 "store-2/data",
             ][..],
         ),
-        ("--defer-format", &["storage"]),
+        ("", &["storage"]),
     ] {
         let workspace = Workspace::with_deployment(&format!("--aggregators 1 {options}"));
         let has_label =
@@ -289,6 +290,20 @@ fn only_the_first_start_formats_the_storage() {
         supervisor.stop(Signal::TERM);
         assert!(!has_label());
     }
+}
+
+#[test]
+fn local_deployment_starts_node_by_node_without_a_format_command() {
+    let workspace = Workspace::with_deployment("--aggregators 1");
+    let start_node = |name: &str| {
+        let role = name.split_once('-').unwrap().0;
+        let mut command = workspace.build_command(&format!("{role} --config task/{name}/config.toml"));
+        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _nodes = ["aggregator-0", "enclave-0", "enclave-1", "enclave-2", "enclave-3"].map(start_node);
+    let url = format!("http://127.0.0.1:{}/readyz", workspace.get_base_port());
+    wait_until("the aggregator is ready", || probe_url(&workspace.read_trust(), &url));
+    assert!(!workspace.resolve("task/aggregator-0/format.pending").exists());
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn init_counts_every_role_in_the_losses_that_a_layout_survives() {
     let any_host = "any one host loses no receipt, and intake continues.";
     let other_host = "any other host loses no receipt, and intake continues.";
     let other_zone = "any other zone loses no receipt, and intake continues.";
-    let cases: [(&str, &str, &[&str]); 6] = [
+    let cases: [(&str, &str, &[&str]); 8] = [
         ("---", "----", &[any_host]),
         (
             "abc",
@@ -51,7 +51,7 @@ fn init_counts_every_role_in_the_losses_that_a_layout_survives() {
             "aabc",
             &[
                 any_host,
-                "zone a loses no receipt, but pauses intake: it has 2 of 4 replicas.",
+                "zone a can lose receipts: it has 2 of 4 replicas.",
                 other_zone,
             ],
         ),
@@ -61,6 +61,23 @@ fn init_counts_every_role_in_the_losses_that_a_layout_survives() {
             &[
                 any_host,
                 "zone d can lose receipts: it has 3 of 4 replicas.",
+                other_zone,
+            ],
+        ),
+        (
+            "abc",
+            "aabbcc",
+            &[
+                any_host,
+                "any one zone loses no receipt, and intake continues.",
+            ],
+        ),
+        (
+            "abc",
+            "aaabbc",
+            &[
+                any_host,
+                "zone a can lose receipts: it has 3 of 6 replicas.",
                 other_zone,
             ],
         ),

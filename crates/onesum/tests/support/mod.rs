@@ -10,8 +10,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use onesum_client::{Client, ClientOptions};
-use onesum_cluster::{PortReservation, ProcessEntry};
-use onesum_protocol::Trust;
+use onesum_cluster::{PortReservation, ProcessEntry, layout};
+use onesum_protocol::{Digest, Trust};
 use onesum_testing::wait_until;
 pub use program::get_program;
 use rustix::process::{Pid, Signal, kill_process};
@@ -72,6 +72,14 @@ impl Workspace {
 
     pub fn read_trust(&self) -> Trust {
         Trust::from_toml(&self.read_text("task/trust.toml")).unwrap()
+    }
+
+    /// Writes `new-enclave`, a working enclave binary with another measurement, and returns that.
+    pub fn write_new_enclave_binary(&self) -> Digest {
+        let path = Path::new(get_program()).with_file_name(layout::ENCLAVE_BINARY_FILE);
+        let contents = [fs::read(path).unwrap(), b"next release".to_vec()].concat();
+        self.write_file("new-enclave", &contents);
+        Digest::hash_bytes(&contents)
     }
 
     /// Returns a device's client of `urls`, with the trust file as it is now.
