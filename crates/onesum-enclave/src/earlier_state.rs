@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, Digest, Genesis, GenesisTask, Hashable, Outcome, PublicKey, RoundNumber, Task, legacy,
+    Certificate, Digest, Genesis, GenesisTask, Hashable, Outcome, PublicKey, RoundNumber, Task,
+    legacy,
 };
 
 use crate::message::Refusal;
@@ -49,7 +50,8 @@ impl EarlierState {
             (self.last_outcome_digest).is_none_or(|digest| digest == start.last_outcome_digest)
         } else {
             start.gap_start > next_round
- && legacy::verify_epochs(&genesis.earlier_epochs, task, owner_keys).is_ok_and(|task| is_certified(&task, start, last_outcome))
+                && legacy::verify_epochs(&genesis.earlier_epochs, task, owner_keys)
+                    .is_ok_and(|task| is_certified(&task, start, last_outcome))
         };
         if !is_continued {
             return Err(Refusal::EarlierState(format!(

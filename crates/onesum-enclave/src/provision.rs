@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_log::{CertifiedState, ReplicaConfig};
-use onesum_protocol::{Authorities, Digest, EpochChain, PublicKey, Task, TaskParameters, Trust, TrustAnchor, Version, legacy};
+use onesum_protocol::{
+    Authorities, Digest, EpochChain, PublicKey, Task, TaskParameters, Trust, TrustAnchor, Version,
+    legacy,
+};
 
 use crate::sealing::{Sealer, UnsealedState};
 use crate::state::DurableState;
@@ -85,6 +88,7 @@ impl Provision {
         Ok(ReplicaConfig {
             anchor: TrustAnchor {
                 deployment_id: task.id().0,
+                enrolment_key: self.task.enrolment_key,
                 authorities: Authorities {
                     voting_keys: self.task.voting_keys.clone(),
                     owner_keys,

@@ -16,7 +16,9 @@ use seccompiler::{
 };
 
 use crate::Workers;
-use crate::memory_lock::{LockedMemory, MemoryLockError, check_memory_lock, lock_all_memory, lock_stacks_and_heap};
+use crate::memory_lock::{
+    LockedMemory, MemoryLockError, check_memory_lock, lock_all_memory, lock_stacks_and_heap,
+};
 
 const ZERO_LIMIT: Rlimit = Rlimit {
     current: Some(0),

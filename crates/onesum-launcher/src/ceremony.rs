@@ -45,9 +45,12 @@ impl Ceremony {
         replica_index: u8,
         platform_secret: &Path,
     ) -> Result<(), LauncherError> {
-        let secret = (self.platform_secrets.get(usize::from(replica_index)))
-            .ok_or(LauncherError::ReplicaIndexOutOfRange {
- replica_index, replica_count: self.platform_secrets.len() })?;
+        let secret = (self.platform_secrets.get(usize::from(replica_index))).ok_or(
+            LauncherError::ReplicaIndexOutOfRange {
+                replica_index,
+                replica_count: self.platform_secrets.len(),
+            },
+        )?;
         create_private_file(platform_secret, &Zeroizing::new(secret.to_bytes()))
             .map_err(map_file_error("create", platform_secret))
     }

@@ -16,7 +16,9 @@ use onesum_fs::{
     Binding, erase_file, get_parent_directory, ignore_not_found, read_bound_file,
     replace_bound_file, replace_file,
 };
-use onesum_protocol::{DecodeError, Digest, Document, Hashable, LinkKind, LinkProposal, generate_secret};
+use onesum_protocol::{
+    DecodeError, Digest, Document, Hashable, LinkKind, LinkProposal, generate_secret,
+};
 use parking_lot::Mutex;
 
 use crate::LauncherError;

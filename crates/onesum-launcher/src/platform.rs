@@ -55,9 +55,11 @@ impl PlatformSecretFile {
     /// Locks the file, and checks that it holds the secret of replica `replica_index`.
     pub fn acquire(path: &Path, trust: &Trust, replica_index: u8) -> Result<Self, LauncherError> {
         let index = usize::from(replica_index);
-        let platform_key = (trust.platform_keys.get(index))
-            .ok_or(LauncherError::ReplicaIndexOutOfRange {
- replica_index, replica_count: trust.platform_keys.len() })?;
+        let platform_key =
+            (trust.platform_keys.get(index)).ok_or(LauncherError::ReplicaIndexOutOfRange {
+                replica_index,
+                replica_count: trust.platform_keys.len(),
+            })?;
         let secret_file = Self::lock(path)?;
         let public_keys = secret_file.use_secret(|secret| {
             let voting_key = secret.derive_root_secret().derive_voting_key();

@@ -72,8 +72,11 @@ impl StateStore {
         if let Some(memory) = self.memory.as_ref().filter(|_| update.is_member) {
             memory.remember_version(self.version)?;
         }
-        (update.used_permit).map_or(Ok(()), |digest| self.consume_permit(digest))
-            .map_err(|error| io::Error::other(map_file_error("erase", &self.permit_file.path)(error)))
+        (update.used_permit)
+            .map_or(Ok(()), |digest| self.consume_permit(digest))
+            .map_err(|error| {
+                io::Error::other(map_file_error("erase", &self.permit_file.path)(error))
+            })
     }
 
     /// Also returns whether the state may be reverted. It logs why the replica starts empty if it does.

@@ -50,7 +50,10 @@ impl Replica {
     ) -> Result<Answer, Refusal> {
         Refusal::check_count("uploads", uploads.len(), MAX_BATCH_SIZE)?;
         let link_digest = self.require_member()?.0.link_digest;
-        let (voting_key, cache) = (self.config.voting_key.clone(), Arc::clone(&self.seed_checker));
+        let (voting_key, cache) = (
+            self.config.voting_key.clone(),
+            Arc::clone(&self.seed_checker),
+        );
         Ok(Answer::Job(Box::new(move || {
             let reply = cache.use_checker(holder.round.to_parameters(), |seed_checker| {
                 let signer = BatchSigner {
@@ -87,7 +90,9 @@ impl Replica {
                 let seeds = holder.open_seeds(member)?;
                 (seeds.forward_seeds(recipient_index.into(), &public_key)).ok()
             };
-            Ok(Reply::Envelopes(members.iter().map(forward_member).collect()))
+            Ok(Reply::Envelopes(
+                members.iter().map(forward_member).collect(),
+            ))
         })))
     }
 }

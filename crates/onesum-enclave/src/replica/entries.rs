@@ -12,6 +12,7 @@ use onesum_protocol::{
 };
 
 use super::{Answer, Replica, SeedHolder};
+use crate::device_set::DeviceTable;
 use crate::message::{MAX_APPEND_BATCH_COUNT, MAX_APPEND_COUNT, Refusal, Reply};
 use crate::workers::lock_mutex;
 use crate::{WORKER_COUNT, Workers};
@@ -22,12 +23,22 @@ const ACCUMULATED_ROUND_COUNT: u64 = 2;
 /// The fewest members for which a request uses one more thread, which needs sums of its own.
 const MIN_MEMBERS_PER_THREAD: usize = 32;
 
+pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
+
 /// One round's sums, or `None` while it has no member. No thread holds the lock while it opens seeds.
-#[derive(Clone, Default)]
-pub(super) struct SharedAccumulator(Arc<Mutex<Option<MemberAccumulator>>>);
+#[derive(Default)]
+pub(super) struct SharedAccumulator(Arc<Mutex<Option<Accumulator>>>);
+
+/// A clone of a replica shares nothing with the original.
+#[cfg(feature = "testing")]
+impl Clone for SharedAccumulator {
+    fn clone(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.lock_sums().clone())))
+    }
+}
 
 impl SharedAccumulator {
-    pub fn lock_sums(&self) -> MutexGuard<'_, Option<MemberAccumulator>> {
+    pub fn lock_sums(&self) -> MutexGuard<'_, Option<Accumulator>> {
         lock_mutex(&self.0)
     }
 
@@ -52,8 +63,7 @@ impl SharedAccumulator {
         }
         let mut sums = match guard.take() {
             Some(sums) => sums,
-            None => MemberAccumulator::new(holder.round.clone(), holder.replica_index)
-                .map_err(|error| refuse_batch(0, error))?,
+            None => create_accumulator(&holder)?,
         };
         let (result, progress) = (sums.add_sums(&batch_sums), sums.to_set());
         *guard = (progress.count > 0).then_some(sums);
@@ -80,7 +90,8 @@ impl Replica {
         self.require_seed_round(task_id, round, ACCUMULATED_ROUND_COUNT)?;
         Refusal::check_count("batches", batches.len(), MAX_APPEND_BATCH_COUNT)?;
         Refusal::check_count("members", count_members(&batches), MAX_APPEND_COUNT)?;
-        let accumulator = (self.accumulators.entry((task_id, round)).or_default()).clone();
+        let accumulator = self.accumulators.entry((task_id, round)).or_default();
+        let accumulator = SharedAccumulator(Arc::clone(&accumulator.0));
         let Some(first_batch) = batches.first() else {
             let progress = get_progress(accumulator.lock_sums().as_ref());
             return Ok(Answer::Reply(Reply::Progress(progress)));
@@ -107,13 +118,20 @@ impl Replica {
     }
 }
 
-pub(super) fn get_progress(sums: Option<&MemberAccumulator>) -> MemberSet {
-    sums.map(MemberAccumulator::to_set).unwrap_or_default()
+pub(super) fn get_progress(sums: Option<&Accumulator>) -> MemberSet {
+    sums.map(Accumulator::to_set).unwrap_or_default()
+}
+
+fn create_accumulator(holder: &SeedHolder) -> Result<Accumulator, Refusal> {
+    let (round, max_clients) = (&holder.round, holder.round.task().parameters().max_clients);
+    let device_ids = DeviceTable::new(max_clients as usize, round.descriptor_digest());
+    Accumulator::with_device_set(round.clone(), holder.replica_index, device_ids)
+        .map_err(|error| refuse_batch(0, error))
 }
 
 /// Returns the members of `sums` unless they are `prefix`. Their model must be that of `holder`.
 fn check_prefix(
-    sums: Option<&MemberAccumulator>,
+    sums: Option<&Accumulator>,
     prefix: MemberSet,
     holder: &SeedHolder,
 ) -> Result<Option<MemberSet>, Refusal> {
@@ -125,23 +143,8 @@ fn check_prefix(
     }
 }
 
-/// The sums of consecutive batches, or the indexes of their members whose seeds are missing.
-#[derive(Default)]
-struct PartialSums {
-    sums: Option<BatchSums>,
-    missing_indexes: Vec<u32>,
-}
-
-impl PartialSums {
-    fn add_next(&mut self, next: Self) {
-        self.missing_indexes.extend(next.missing_indexes);
-        match (&mut self.sums, next.sums) {
-            (Some(sums), Some(next_sums)) => sums.add_sums(&next_sums),
-            (None, next_sums) => self.sums = next_sums,
-            (_, None) => {}
-        }
-    }
-}
+/// A batch after its index in the request, and that of its first member.
+type IndexedBatch = (usize, usize, BatchView);
 
 /// Verifies `batches`, and sums their rows and seeds, on as many threads as they can occupy.
 fn sum_batches(
@@ -158,42 +161,41 @@ fn sum_batches(
         groups[member_offset / members_per_thread].push((batch_index, member_offset, batch));
         member_offset += member_count;
     }
-    let build_job = |group: Vec<(usize, usize, BatchView)>| {
+    let build_job = |group| {
         let holder = Arc::clone(holder);
-        move || {
-            let mut total = PartialSums::default();
-            for (batch_index, member_offset, batch) in group {
-                total.add_next(sum_batch(&holder, &batch, batch_index, member_offset)?);
-            }
-            Ok::<_, Refusal>(total)
-        }
+        move || sum_group(&holder, group)
     };
-    let mut total = PartialSums::default();
+    let (mut total, mut missing_indexes) = (None::<BatchSums>, Vec::new());
     for result in workers.run_jobs(groups.into_iter().map(build_job).collect()) {
-        total.add_next(result?);
+        match (result, &mut total) {
+            (Ok(sums), Some(total)) => total.add_sums(&sums),
+            (Ok(sums), None) => total = Some(sums),
+            (Err(Refusal::NeedSeeds(indexes)), _) => missing_indexes.extend(indexes),
+            (Err(refusal), _) => return Err(refusal),
+        }
     }
-    if !total.missing_indexes.is_empty() {
-        return Err(Refusal::NeedSeeds(total.missing_indexes));
-    }
-    Ok(total.sums)
+    require_seeds(missing_indexes).map(|()| total)
 }
 
-fn sum_batch(
-    holder: &SeedHolder,
-    batch: &BatchView,
-    batch_index: usize,
-    member_offset: usize,
-) -> Result<PartialSums, Refusal> {
-    let mut partial = PartialSums::default();
-    match batch.sum_batch(&holder.round, holder.replica_index, &holder.round_key) {
-        Ok(sums) => partial.sums = Some(sums),
-        Err(BatchError::NeedsSeeds(indexes)) => {
-            let to_request_index = |index| (member_offset + usize::from(index)) as u32;
-            partial.missing_indexes = indexes.into_iter().map(to_request_index).collect();
+fn sum_group(holder: &SeedHolder, group: Vec<IndexedBatch>) -> Result<BatchSums, Refusal> {
+    let mut sums = BatchSums::new(&holder.round, holder.replica_index)
+        .map_err(|error| refuse_batch(0, error))?;
+    let mut missing_indexes = Vec::new();
+    for (batch_index, member_offset, batch) in group {
+        match sums.add_batch(&batch, &holder.round_key) {
+            Ok(()) => {}
+            Err(BatchError::NeedsSeeds(indexes)) => {
+                let to_request_index = |index| (member_offset + usize::from(index)) as u32;
+                missing_indexes.extend(indexes.into_iter().map(to_request_index));
+            }
+            Err(error) => return Err(refuse_batch(batch_index, error)),
         }
-        Err(error) => return Err(refuse_batch(batch_index, error)),
     }
-    Ok(partial)
+    require_seeds(missing_indexes).map(|()| sums)
+}
+
+fn require_seeds(missing_indexes: Vec<u32>) -> Result<(), Refusal> {
+    (missing_indexes.is_empty().then_some(())).ok_or(Refusal::NeedSeeds(missing_indexes))
 }
 
 fn count_members(batches: &[BatchView]) -> usize {

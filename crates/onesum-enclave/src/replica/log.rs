@@ -181,7 +181,10 @@ impl Replica {
     /// Refuses a state of a later log, if that would erase ratchets or void a signature on a link,
     /// unless the replica signed that log's first link or its host permits it.
     fn check_consent(&self, certified: &CertifiedState) -> Result<(), Refusal> {
-        let held_links = self.log.state().map_or(&[][..], |held| held.chain().links());
+        let held_links = self
+            .log
+            .state()
+            .map_or(&[][..], |held| held.chain().links());
         let signed_digest = self.log.signed_link_digest();
         let awaits_link = signed_digest
             .is_some_and(|digest| held_links.iter().all(|held| held.link.digest() != digest));

@@ -1,11 +1,9 @@
 //! Which releases and outcomes are valid, and the sums of the release that was decided.
 
-use onesum_protocol::{
-    AbortReason, MemberAccumulator, MemberSet, Outcome, Release, RoundNumber, Task, TaskId,
-};
+use onesum_protocol::{AbortReason, MemberSet, Outcome, Release, RoundNumber, Task, TaskId};
 
 use super::Replica;
-use super::entries::{SharedAccumulator, get_progress};
+use super::entries::{Accumulator, SharedAccumulator, get_progress};
 use crate::message::{Refusal, Reply};
 
 impl Replica {
@@ -80,7 +78,7 @@ fn read_releasable<T>(
     task: &Task,
     accumulator: Option<&SharedAccumulator>,
     members: MemberSet,
-    read_sums: impl FnOnce(&MemberAccumulator) -> Result<T, Refusal>,
+    read_sums: impl FnOnce(&Accumulator) -> Result<T, Refusal>,
 ) -> Result<T, Refusal> {
     if !task.is_releasable(members.count) {
         return Err(Refusal::from_member_count(members.count, task));

@@ -22,12 +22,12 @@ const CURRENT_VERSION: u8 = 5;
 ///
 /// The key depends only on the root secret. So state survives an upgrade, and a state of another
 /// trust file is not mistaken for a corrupt one.
+#[derive(Clone)]
 pub(crate) struct Sealer {
     cipher: XChaCha20Poly1305,
     /// Opens format versions 1 and 2, whose key depends on the version 1 task.
     earlier_cipher: XChaCha20Poly1305,
     binding: TaskBinding,
-    task: Task,
 }
 
 /// The trust file's task under which a state was sealed.
@@ -62,7 +62,6 @@ impl Sealer {
                 task_digest: task.digest(),
                 first_round: task.parameters().first_round,
             },
-            task: task.clone(),
         }
     }
 
@@ -126,7 +125,7 @@ impl Sealer {
         (binding, legacy::Chain(epochs), state): (TaskBinding, legacy::Chain, StateV4),
     ) -> Result<DurableState, UnsealError> {
         self.check_binding(binding)?;
-        let first_round = (epochs.find_first_round(self.task.id())).unwrap_or(binding.first_round);
+        let first_round = (epochs.find_first_round()).unwrap_or(binding.first_round);
         Ok(state.upgrade_state(format_version, first_round))
     }
 
