@@ -341,11 +341,13 @@ impl Cluster {
         Ok(self.check_readiness(aggregators).await)
     }
 
-    /// Whether an aggregator of this host has read a ledger without a link.
+    /// Whether an aggregator of this host holds a link request, and has reached only replicas without a state.
     pub(crate) async fn is_genesis_pending(&self) -> bool {
         for node in (self.nodes.iter()).filter(|node| node.role == Role::Aggregator) {
             if let Some(status) = self.prober.fetch_status(node).await {
-                return status.has_pending_link && status.link_count == 0;
+                return status.has_pending_link
+                    && status.log_epoch.is_none()
+                    && (status.replicas.iter()).any(|replica| replica.membership.is_some());
             }
         }
         false

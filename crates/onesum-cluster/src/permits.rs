@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use onesum_admin::{Admin, AdminError};
 use onesum_client::read_trust_file;
-use onesum_launcher::{LauncherConfig, PermitScope, grant_permit};
+use onesum_launcher::{LauncherConfig, PermitScope, grant_permit, read_permitted_count};
 use onesum_protocol::{LinkKind, LinkProposal, OWNER_THRESHOLD, Trust, verify_votes};
 use onesum_quorum::LinkRequest;
 use onesum_state::retry::RETRY_INTERVAL;
@@ -63,6 +63,12 @@ impl Deployment {
             }
         }
         Ok(())
+    }
+
+    /// Returns the highest `recovery_count` that a replica in the deployment's directory was permitted.
+    pub(crate) fn read_permitted_count(&self) -> Option<u32> {
+        let paths = self.list_node_paths(Role::Enclave, layout::PLATFORM_SECRET_FILE);
+        (paths.iter().filter_map(|path| read_permitted_count(path).ok()?)).max()
     }
 
     /// Completes the ledger's pending link, and returns the trust with that link. On separate hosts it

@@ -82,14 +82,22 @@ impl Deployment {
             return Err(ClusterError::RestoreRequired("this deployment".into()));
         }
         let path = self.authority_directory.join(layout::RECOVERY_FILE);
-        let known_request = path.exists().then(|| read_request(&path)).transpose()?;
-        let signing = admin.sign_recovery(
-            owner_keys.each_ref(),
-            known_request.as_ref(),
-            &inspection,
-            absent_indexes,
-        );
-        let request = signing.await?;
+        let mut known_request = path.exists().then(|| read_request(&path)).transpose()?;
+        let permitted_count = self.read_permitted_count();
+        let request = loop {
+            let signing = admin.sign_recovery(
+                owner_keys.each_ref(),
+                known_request.as_ref(),
+                &inspection,
+                absent_indexes,
+            );
+            let request = signing.await?;
+            // A host can remember an attempt that a restored ledger and authority lack.
+            if Some(request.to_proposal().recovery_count) > permitted_count {
+                break request;
+            }
+            known_request = Some(request);
+        };
         // Stored first, so that no later recovery has this one's recovery_count.
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;

@@ -83,7 +83,10 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
             format!("{}, dimension {}", status.task_digest, status.dimension),
         ),
     ];
-    lines.extend(describe_log(status).map(|text| ("log".into(), text)));
+    if status.has_pending_link {
+        let text = "the replicas have yet to sign a genesis, recovery or roster change";
+        lines.push(("pending".into(), text.into()));
+    }
     if let Some(reason) = &status.delay_reason {
         lines.push(("delayed".into(), reason.clone()));
     }
@@ -124,17 +127,6 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
     );
     lines.extend(stores.map(|(role, store)| (role.into(), describe_store(store))));
     lines
-}
-
-fn describe_log(status: &Status) -> Option<String> {
-    let pending = match status.has_pending_link {
-        true => "; a link awaits the replicas",
-        false => "",
-    };
-    Some(format!(
-        "membership epoch {}, link count {}, recovery count {}{pending}",
-        status.log_epoch?, status.link_count, status.recovery_count
-    ))
 }
 
 fn describe_store(store: &StoreStatus) -> String {

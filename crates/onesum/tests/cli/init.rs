@@ -345,7 +345,7 @@ fn trust_file_is_private_because_it_holds_the_url_key() {
 fn a_larger_successor_of_a_task_without_a_chosen_bound_clips_no_update() {
     // Release 0.4.0 wrote the norm of the largest update as the bound.
     let earlier = Workspace::new();
-    onesum_testing::extract_fixture("v2/release-0.4", &earlier.resolve(""));
+    onesum_testing::extract_fixture("v6/local", &earlier.resolve(""));
     assert!(earlier.read_trust().task.parameters().norm_bound.is_some());
     for workspace in [earlier, Workspace::with_deployment("--value-bits 16")] {
         workspace.expect_success("init next --from task --dimension 400000");

@@ -3,23 +3,25 @@
 //! None may publish a round twice, and `onesum recover` must lead out of every halt. Devices keep
 //! the first trust file throughout.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use onesum_client::{Wait, npy};
-use onesum_cluster::{Backend, InitOptions, layout};
+use onesum_cluster::{Backend, layout};
 use onesum_launcher::{
     PermitScope, STATE_FILE_NAME, StateFile, StoredState, get_memory_directory, grant_permit,
 };
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{Document, ROUNDS_PER_RECOVERY, RoundNumber};
+use onesum_quorum::LinkRequest;
 use onesum_protocol::api::{STATUS_PATH, Status, build_outcome_path};
 use onesum_testing::wait_until_async;
 
 use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
-use crate::support::{build_http_client, list_files};
+use crate::support::{TIMEOUT, build_http_client, list_files};
 
-pub const FIRST_RECOVERED_ROUND: u64 = 1_000_001;
+pub const FIRST_RECOVERED_ROUND: u64 = ROUNDS_PER_RECOVERY + 1;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn moved_deployment_halts_and_recovers_with_its_history() {
@@ -33,16 +35,17 @@ async fn moved_deployment_with_etcd_halts_and_recovers_with_its_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deploying_the_output_of_init_again_loses_nothing() {
-    let mut service = Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(Backend::Local)
-    });
+    let mut service = Service::create(build_options(Backend::Local));
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
-    let cohort = service.fill_round(1, FLOOR).await;
-    stop_nodes(&mut service);
+    let published = service.fill_round(1, FLOOR).await;
+    service.publish_round(&published).await;
+    let cohort = service.fill_round(2, FLOOR).await;
+    // A clean exit moves the ledger's write-ahead log into its file.
+    service.cluster.stop_all(TIMEOUT).await;
     copy_contents(&service, "image", "task");
     service.start_nodes().await;
+    published.assert_published(&service.build_client()).await;
     service.publish_round(&cohort).await;
 }
 
@@ -90,10 +93,7 @@ async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
-    let mut service = Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(Backend::Local)
-    });
+    let mut service = Service::create(build_options(Backend::Local));
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let original_round = service.wait_for_round(1).await.round;
@@ -106,9 +106,10 @@ async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
     renew_permits(&service);
     service.start_nodes().await;
     let repeated_round = service.wait_for_round(1).await.round;
-    let [original_key, repeated_key] =
-        [original_round, repeated_round].map(|round| round.descriptor().round_public_key);
-    assert_ne!(original_key, repeated_key);
+    let [original_keys, repeated_keys] = [original_round, repeated_round].map(|round| {
+        BTreeSet::from_iter(round.round_keys().iter().flatten().map(|key| key.to_bytes()))
+    });
+    assert!(original_keys.len() >= 3 && original_keys.is_disjoint(&repeated_keys));
     submit_update(&service, 1).unwrap_err();
     submit_update(&service, 2).unwrap_err();
     wait_for_halt(&mut service).await;
@@ -156,7 +157,7 @@ async fn absent_replica_with_its_state_joins_only_with_a_permit() {
     })
     .await;
     (service.workspace).expect_success(&format!(
-        "permit task/authority/epochs.bin --config {directory}/config.toml"
+        "permit task/authority/recovery.bin --config {directory}/config.toml"
     ));
     wait_for_statuses(&mut service, "replica 3 is in the epoch", |status| {
         let next_round = status.replicas.get(3).and_then(|one| one.next_round);
@@ -193,7 +194,7 @@ async fn recovery_needs_two_owner_keys_and_a_halt_or_force() {
         wait_for_epoch(&mut service, epoch).await;
     }
     assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
-    let cohort = service.fill_round(2_000_001, FLOOR).await;
+    let cohort = service.fill_round(2 * ROUNDS_PER_RECOVERY + 1, FLOOR).await;
     service.publish_round(&cohort).await;
 }
 
@@ -215,7 +216,7 @@ async fn check_moved_deployment(backend: Backend) {
 
     let output = service.workspace.expect_success("recover task");
     assert!(
-        output.contains("Epoch 1 begins with round 1000001"),
+        output.contains("Epoch 1 begins with round 1000000001"),
         "{output}"
     );
     wait_for_epoch(&mut service, 1).await;
@@ -366,16 +367,17 @@ pub fn erase_host_memory(service: &Service) {
     }
 }
 
-/// Lets empty replicas generate a second ratchet in epoch 0, as a snapshot from before the first
-/// start does after a reboot.
+/// Lets empty replicas sign the genesis again, as a snapshot from before the first start does after a reboot.
 pub fn renew_permits(service: &Service) {
-    let task_digest = service.cluster.get_trust().task.digest();
+    let proposal = read_genesis(service).to_proposal();
     for name in ENCLAVES {
-        let path = service
-            .cluster
-            .get_directory()
-            .join(name)
-            .join(layout::PLATFORM_SECRET_FILE);
-        grant_permit(&path, task_digest, PermitScope::Directory).unwrap();
+        let path = (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
+        fs::remove_file(path.with_extension("recovery")).unwrap();
+        grant_permit(&path, &proposal, PermitScope::Directory).unwrap();
     }
+}
+
+pub fn read_genesis(service: &Service) -> LinkRequest {
+    let path = service.workspace.resolve("task/authority").join(layout::GENESIS_FILE);
+    LinkRequest::from_bytes(&fs::read(path).unwrap()).unwrap()
 }

@@ -1,16 +1,17 @@
 //! SIGKILL of aggregators, replicas and launchers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_cluster::Backend;
-use onesum_protocol::Digest;
+use onesum_protocol::{MAX_BATCH_SIZE, UploadPrefix};
 use onesum_quorum::QuorumError;
+use onesum_quorum::testing::MemoryBatches;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, apply_timeout, build_options};
-use crate::phones::list_members;
 use crate::support::{is_alive, send_signal};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,19 +60,30 @@ async fn round_with_600_receipts_survives_an_outage_past_its_deadline() {
 async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     let round = service.wait_for_round(1).await.round;
+    let trust = service.fetch_trust().await;
     service.kill_nodes(&AGGREGATORS);
     let phones = service.prepare_phones(&round, FLOOR + 1);
     // The difference of these sets' sums would be the first phone's update.
-    let (first_set, second_set) = (list_members(&phones), list_members(&phones[1..]));
+    let quorum = service.connect_quorum(trust.clone());
+    let [first_set, second_set] = [(); 2].map(|()| Arc::new(MemoryBatches::default()));
+    for (index, phones) in [&phones[..1]].into_iter().chain(phones[1..].chunks(MAX_BATCH_SIZE)).enumerate() {
+        let prefixes = Vec::from_iter(phones.iter().map(|phone| {
+            let prefix = &phone.upload.body[..round.body_offset()];
+            UploadPrefix::parse(&round, &phone.upload.ticket.entry, prefix).unwrap()
+        }));
+        let batch = quorum.certify_batch(&round, &prefixes).await.unwrap().batch.unwrap();
+        first_set.push_batch(batch.clone());
+        if index > 0 {
+            second_set.push_batch(batch);
+        }
+    }
 
-    let release_key = async |service: &Service, members| {
-        let quorum = service.connect_quorum(service.workspace.read_trust());
-        let (_, key) = quorum
-            .release_key(&round, members, Digest::default())
-            .await?;
-        Ok(key.0.clone())
+    let release_key = async |service: &Service, batches: &Arc<MemoryBatches>| {
+        let (quorum, members) = (service.connect_quorum(trust.clone()), batches.get_members(round.number()));
+        let released = quorum.release_sums(&round, &members, batches.clone()).await?;
+        Ok(released.release)
     };
-    let key = release_key(&service, &first_set).await.unwrap();
+    let release = release_key(&service, &first_set).await.unwrap();
     assert_conflict(release_key(&service, &second_set).await.unwrap_err());
 
     service.kill_nodes(&ENCLAVES);
@@ -79,7 +91,7 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
         service.start_node(name).await;
     }
     assert_conflict(release_key(&service, &second_set).await.unwrap_err());
-    assert!(release_key(&service, &first_set).await.unwrap() == key);
+    assert!(release_key(&service, &first_set).await.unwrap() == release);
 }
 
 #[track_caller]

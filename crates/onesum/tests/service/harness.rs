@@ -119,6 +119,12 @@ impl Service {
         self.workspace.build_client(urls)
     }
 
+    /// Returns the trust file with the chain that the aggregators serve.
+    pub async fn fetch_trust(&self) -> Trust {
+        let client = self.build_client();
+        apply_timeout(client.fetch_epochs()).await.unwrap()
+    }
+
     /// Connects to the replicas with an aggregator's certificate.
     pub fn connect_quorum(&self, trust: Trust) -> Quorum {
         let access = self.read_access();

@@ -7,7 +7,6 @@ use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
 use onesum_protocol::{Device, Hashable, Receipt, Round, Trust};
-use onesum_quorum::SharedMembers;
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -28,20 +27,12 @@ pub type UploadResult = (Arc<Phone>, Result<Receipt, ClientError>);
 pub fn prepare_phones(round: &Round, devices: &[Device]) -> Vec<Arc<Phone>> {
     let prepare = |(index, device): (usize, &Device)| {
         let rng = StdRng::seed_from_u64(round.number().0 << 32 | index as u64);
-        let dimension = round.task().layout().dimension();
+        let dimension = round.task().parameters().dimension as usize;
         let update: Vec<i32> = rng.random_iter().take(dimension).collect();
         let upload = prepare_upload(&MemoryDevice::new(device.clone()), round, &update).unwrap();
         Arc::new(Phone { update, upload })
     };
     devices.par_iter().enumerate().map(prepare).collect()
-}
-
-pub fn list_members(phones: &[Arc<Phone>]) -> SharedMembers {
-    let members = SharedMembers::default();
-    for phone in phones {
-        members.write().push(phone.upload.ticket.entry).unwrap();
-    }
-    members
 }
 
 /// Starts an upload, with the client's retries, in a task of its own.
@@ -85,7 +76,7 @@ pub struct Cohort {
 impl Cohort {
     pub fn new(round: Round) -> Self {
         Self {
-            sum: vec![0; round.task().layout().dimension()],
+            sum: vec![0; round.task().parameters().dimension as usize],
             receipts: Vec::new(),
             round,
         }

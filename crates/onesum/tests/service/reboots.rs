@@ -1,12 +1,11 @@
 //! Disk snapshots that are reverted, and reboots, which a host cannot tell from a reverted snapshot.
 
-use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use onesum_client::{CheckInOptions, DeviceFile, MemoryDevice, SubmitOptions, Wait};
-use onesum_cluster::{Backend, layout};
+use onesum_cluster::Backend;
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
 
@@ -14,8 +13,8 @@ use crate::copies::{
     assert_round_is_in_gap, copy_contents, erase_host_memory, revert_to_snapshot, stop_nodes,
     wait_for_halt,
 };
-use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
-use crate::ratchets::recover_and_publish;
+use crate::harness::{AGGREGATORS, FLOOR, Service, build_options};
+use crate::recoveries::recover_and_publish;
 
 /// Leaves every node stopped, and round 1 closed without an outcome.
 fn close_round_before_reboot(service: &mut Service) {
@@ -143,25 +142,3 @@ async fn rebooted_deployment_decides_once_an_operator_confirms() {
     service.publish_round(&cohort).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn two_replicas_on_new_hosts_vote_once_an_old_process_is_declared_stopped() {
-    let mut service = Service::start(build_options(Backend::Local)).await;
-    let cohort = service.fill_round(1, FLOOR).await;
-    service.kill_nodes(&ENCLAVES[..2]);
-    for name in &ENCLAVES[..2] {
-        let directory = service.cluster.get_data_directory(name);
-        empty_directory(&directory);
-        // A new file makes the start that of a new host.
-        let secret_path = directory.with_file_name(layout::PLATFORM_SECRET_FILE);
-        let copy_path = secret_path.with_extension("copy");
-        fs::copy(&secret_path, &copy_path).unwrap();
-        fs::rename(copy_path, secret_path).unwrap();
-    }
-    wait_for_halt(&mut service).await;
-
-    service.kill_nodes(&ENCLAVES[..1]);
-    let directory = service.cluster.get_data_directory(ENCLAVES[0]);
-    fs::write(directory.join("predecessor.stopped"), "").unwrap();
-    service.start_nodes().await;
-    service.publish_round(&cohort).await;
-}

@@ -240,10 +240,11 @@ async fn replicas_with_an_old_and_an_empty_disk_catch_up_and_vote() {
     wait_for_replicas(&service, 3).await;
 
     let cohort = service.fill_round(3, FLOOR).await;
+    service.erase_replicas(&[ENCLAVES[1]]);
+    service.start_nodes().await;
+    service.wait_for_members(2).await;
     // With one of the others down, the round needs the votes of both restored replicas.
-    service.kill_nodes(&ENCLAVES[1..3]);
-    empty_directory(&service.cluster.get_data_directory(ENCLAVES[1]));
-    service.start_node(ENCLAVES[1]).await;
+    service.kill_nodes(&[ENCLAVES[2]]);
     service.publish_round(&cohort).await;
 }
 

@@ -3,25 +3,16 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
 
 use onesum_client::npy;
-use onesum_cluster::{Backend, InitOptions, layout};
+use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::{CurrentRound, decode_base64};
-use onesum_protocol::{Announcement, Digest, Document, RoundNumber, Trust};
+use onesum_protocol::{Announcement, Digest, Document, Receipt, Trust};
 use onesum_testing::wait_until_async;
 
-use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
 use crate::phones::{format_upload_head, start_upload};
-use crate::support::{Workspace, build_http_client, get_program, list_files};
-
-/// Writes a working enclave binary with another measurement, and returns that.
-fn write_new_binary(workspace: &Workspace) -> Digest {
-    let path = Path::new(get_program()).with_file_name(layout::ENCLAVE_BINARY_FILE);
-    let contents = [fs::read(path).unwrap(), b"next release".to_vec()].concat();
-    workspace.write_file("new-enclave", &contents);
-    Digest::hash_bytes(&contents)
-}
+use crate::support::{build_http_client, list_files};
 
 impl Service {
     /// Waits until every aggregator's announcement of the open round attests only `measurement`.
@@ -35,8 +26,8 @@ impl Service {
                 let current = serde_json::from_slice(&reply.bytes().await.unwrap());
                 current.is_ok_and(|current: CurrentRound| {
                     let announcement: Announcement = decode_base64(&current.announcement).unwrap();
-                    (announcement.identities.iter())
-                        .all(|identity| identity.statement.measurement == measurement)
+                    (announcement.round_keys.iter())
+                        .all(|key| key.statement.attestation.statement.measurement == measurement)
                 })
             })
             .await;
@@ -45,102 +36,109 @@ impl Service {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn receipt_key_and_enclave_binary_change_during_a_round() {
+async fn receipt_key_changes_during_a_round() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     let old_cohort = service.fill_round(1, FLOOR).await;
     service.publish_round(&old_cohort).await;
     service.run_client_command("result 1 --output bundle --wait");
-    let mut cohort = service.fill_round(2, FLOOR / 4).await;
+    let mut cohort = service.fill_round(2, FLOOR / 2).await;
 
-    let workspace = &service.workspace;
+    let (workspace, command) = (&service.workspace, "rotate-receipt-key task");
     workspace.write_file("old.receipt", old_cohort.receipts[0].to_bytes());
-    let measurement = write_new_binary(workspace);
-    let commands = [
-        "rotate-receipt-key task",
-        "upgrade-enclave task --binary new-enclave",
-    ];
-    for command in commands {
-        workspace.expect_failure(&format!("{command} --activate"), 1, "without --activate");
-        workspace.expect_success(command);
-        workspace.expect_success(command);
-    }
+    workspace.expect_failure(&format!("{command} --activate"), 1, "without --activate");
+    workspace.expect_success(command);
+    workspace.expect_success(command);
     let trust = workspace.read_trust();
-    assert_eq!((trust.receipt_keys.len(), trust.measurements.len()), (2, 2));
+    assert_eq!(trust.receipt_keys.len(), 2);
 
     let client = service.build_client();
-    let all_nodes = [&AGGREGATORS[..], &ENCLAVES].concat();
-    for (command, names) in [
-        (None, &all_nodes[..]),
-        (Some(commands[0]), &AGGREGATORS),
-        (Some(commands[1]), &ENCLAVES),
-    ] {
-        if let Some(command) = command {
-            (service.workspace).expect_success(&format!("{command} --activate"));
-        }
+    for option in ["", "--activate"] {
+        (service.workspace).expect_success(&format!("{command} {option}"));
         let phones = service.prepare_phones(&cohort.round, FLOOR / 4);
-        let restart = async || service.restart_in_turn(names).await;
+        let restart = async || service.restart_in_turn(&AGGREGATORS).await;
         cohort.upload_during(&client, &phones, restart).await;
     }
-    service.wait_for_attestation(measurement).await;
     service.publish_round(&cohort).await;
-    service.wait_for_round(3).await;
-    service.wait_for_attestation(measurement).await;
 
     let last_receipt = cohort.receipts.last().unwrap();
     last_receipt.verify(&trust.receipt_keys[1..]).unwrap();
     for receipt in &cohort.receipts {
         receipt.verify_receipt(&trust).unwrap();
     }
-    // Every replica attests the new binary, so the old measurement can be retired.
-    let trust = Trust {
-        measurements: vec![measurement],
-        ..trust
-    };
-    service
-        .workspace
-        .write_file("task/trust.toml", trust.to_toml());
-    service.restart_in_turn(&all_nodes).await;
-    assert_eq!(
-        service.fill_round(3, 1).await.round.number(),
-        RoundNumber(3)
-    );
-    service
-        .workspace
+    (service.workspace)
         .expect_success("verify bundle --trust task/trust.toml --receipt old.receipt");
     old_cohort.assert_published(&service.build_client()).await;
 }
 
-#[test]
-fn rollout_on_separate_hosts_writes_only_the_files_to_copy() {
-    let workspace = Workspace::new();
-    workspace.write_file("hosts.toml", include_str!("../../../../deploy/hosts.toml"));
-    workspace.initialize("--hosts hosts.toml");
-    empty_directory(&workspace.resolve("task/hosts"));
-    write_new_binary(&workspace);
-    for suffix in ["", "--activate"] {
-        workspace.expect_success(&format!("rotate-receipt-key task {suffix}"));
-        workspace.expect_success(&format!(
-            "upgrade-enclave task --binary new-enclave {suffix}"
-        ));
+#[tokio::test(flavor = "multi_thread")]
+async fn enclave_is_upgraded_during_a_round_for_devices_with_their_first_trust_file() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let (client, first_trust) = (service.build_client(), service.workspace.read_text("task/trust.toml"));
+    service.workspace.write_file("first.toml", first_trust);
+    let old_cohort = service.fill_round(1, FLOOR).await;
+    service.publish_round(&old_cohort).await;
+    service.run_client_command("result 1 --output old-bundle --wait");
+    let mut cohort = service.wait_for_round(2).await;
+
+    let measurement = service.workspace.write_new_enclave_binary();
+    let command = "upgrade-enclave task --binary new-enclave";
+    (service.workspace).expect_failure(&format!("{command} --activate"), 1, "without --activate");
+    for option in ["", "--activate", "--retire"] {
+        let round = client.fetch_open_round().await.unwrap().round;
+        let phones = service.prepare_phones(&round, FLOOR.div_ceil(3));
+        let run_step = async || {
+            for _ in 0..2 {
+                (service.workspace).expect_success(&format!("{command} {option}"));
+            }
+            if option == "--activate" {
+                service.restart_in_turn(&ENCLAVES[..3]).await;
+                let retirement = format!("{command} --retire");
+                (service.workspace).expect_failure(&retirement, 1, "replica 3 runs another binary");
+                service.restart_in_turn(&ENCLAVES[3..]).await;
+                service.wait_for_attestation(measurement).await;
+            }
+        };
+        cohort.upload_during(&client, &phones, run_step).await;
     }
-    let aggregator_files = [
-        ("aggregator-0/challenge.key", "task/authority/challenge.key"),
-        ("aggregator-0/receipt.key", "task/authority/receipt.key"),
-    ];
-    let enclave_files = [("enclave-0/onesum-enclave", "new-enclave")];
-    for (host, files) in [
-        ("host-a", &aggregator_files[..]),
-        ("host-d", &enclave_files),
-    ] {
-        let host = workspace.resolve("task/hosts").join(host);
-        let expected = [files, &[("trust.toml", "task/trust.toml")]].concat();
-        let paths: Vec<_> = expected.iter().map(|(path, _)| host.join(path)).collect();
-        assert_eq!(list_files(&host), paths);
-        for (copy, original) in expected {
-            let original = fs::read(workspace.resolve(original)).unwrap();
-            assert!(fs::read(host.join(copy)).unwrap() == original, "{copy}");
-        }
+    // The repeated commands have made no link, and no replica had to join.
+    service.wait_for_members(2).await;
+    let trust = service.fetch_trust().await;
+    assert_eq!(trust.task.roster().unwrap().measurements, [measurement]);
+    assert_eq!(trust.measurements, [measurement]);
+
+    // This device first contacts the service after its trust file's binary was retired.
+    let (workspace, update) = (&service.workspace, vec![0; cohort.sum.len()]);
+    workspace.expect_success("enroll task --count 1 --output devices");
+    workspace.write_file("update.npy", npy::encode_sum(&update));
+    let device = list_files(&workspace.resolve("devices")).remove(0);
+    let options = format!("--trust first.toml --url {} --device {} --receipt r", service.get_url(), device.display());
+    workspace.expect_success(&format!("submit update.npy {options}"));
+    let receipt = Receipt::from_bytes(&fs::read(workspace.resolve("r")).unwrap());
+    cohort.receipts.push(receipt.unwrap());
+    service.run_operator_command("close 2");
+    workspace.expect_success(&format!("result 2 --wait --output bundle {options}"));
+    for bundle in ["old-bundle", "bundle"] {
+        workspace.expect_success(&format!("verify {bundle} --trust first.toml"));
     }
+    for cohort in [&old_cohort, &cohort] {
+        cohort.assert_published(&client).await;
+    }
+    service.restart_in_turn(&[&AGGREGATORS[..], &ENCLAVES].concat()).await;
+    service.fill_round(3, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enclave_is_upgraded_while_the_deployment_is_stopped() {
+    let mut service = Service::create(build_options(Backend::Local));
+    let (client, measurement) = (service.build_client(), service.workspace.write_new_enclave_binary());
+    for option in ["", "--activate", "--retire"] {
+        (service.workspace).expect_success(&format!("upgrade-enclave task --binary new-enclave {option}"));
+    }
+    service.start_nodes().await;
+    service.wait_for_attestation(measurement).await;
+    let mut cohort = service.wait_for_round(1).await;
+    let phones = service.prepare_phones(&cohort.round, 1);
+    cohort.upload_all(&client, &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

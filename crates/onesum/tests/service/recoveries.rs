@@ -1,4 +1,4 @@
-//! An epoch gets one ratchet, whichever disks are lost or copied.
+//! An epoch gets one log, whichever disks are lost or copied.
 
 use std::fs;
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use onesum_cluster::Backend;
 use onesum_testing::wait_until_async;
 
 use crate::copies::{
-    FIRST_RECOVERED_ROUND, copy_contents, erase_host_memory, renew_permits, stop_nodes,
+    FIRST_RECOVERED_ROUND, copy_contents, erase_host_memory, read_genesis, renew_permits, stop_nodes,
     wait_for_epoch, wait_for_halt,
 };
 use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
@@ -42,7 +42,7 @@ async fn deployment_that_lost_its_replicas_and_its_ledger_halts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn ledger_of_another_ratchet_halts() {
+async fn ledger_of_another_genesis_halts() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     stop_nodes(&mut service);
     renew_permits(&service);
@@ -52,15 +52,16 @@ async fn ledger_of_another_ratchet_halts() {
     }
     // An aggregator on an empty ledger would do this.
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    wait_until_async("the replicas have a second ratchet", async || {
-        quorum.generate_ratchet().await.is_ok()
+    let genesis = read_genesis(&service);
+    wait_until_async("the replicas have a second genesis", async || {
+        quorum.complete_link(&genesis).await.is_ok()
     })
     .await;
 
     wait_for_halt(&mut service).await;
     let output = service.run_operator_command("restore");
-    assert!(output.contains("another ratchet"), "{output}");
-    service.expect_operator_failure("close 1", "another ratchet");
+    assert!(output.contains("another history"), "{output}");
+    service.expect_operator_failure("close 1", "another history");
     recover_and_publish(&mut service, 1).await;
 }
 
