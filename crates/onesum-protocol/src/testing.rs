@@ -52,13 +52,18 @@ impl Fixture {
         replica_count: usize,
         edit: impl FnOnce(&mut TaskParameters),
     ) -> Self {
-        let fixture = Self::create_keys(replica_count, edit, |parameters| {
+        let fixture = Self::without_links(replica_count, edit);
+        fixture.migrate(None, fixture.trust.task.parameters().first_round)
+    }
+
+    /// Like [`Self::with_replica_count`], before the genesis. So `edit` may replace the voting keys.
+    pub fn without_links(replica_count: usize, edit: impl FnOnce(&mut TaskParameters)) -> Self {
+        Self::create_keys(replica_count, edit, |parameters| {
             match parameters.first_round {
                 RoundNumber::FIRST => Task::new(parameters),
                 _ => legacy::build_task(parameters),
             }
-        });
-        fixture.migrate(None, fixture.trust.task.parameters().first_round)
+        })
     }
 
     /// Creates a deployment of release 0.4: its trust file has version 2, and it has no genesis.

@@ -102,6 +102,13 @@ impl UploadPrefix {
         }
     }
 
+    /// Whether the slot of `replica_index` holds an envelope, which need not open.
+    pub fn has_envelope(&self, replica_index: u8) -> bool {
+        let seed_count = self.0.parameters.seed_count() as u8;
+        (list_envelopes(self.split_bytes().0, seed_count).nth(replica_index.into()))
+            .is_some_and(|envelope| !envelope.is_empty())
+    }
+
     fn split_bytes(&self) -> (&[u8], &[u8]) {
         let bytes = self.as_bytes();
         bytes.split_at(bytes.len() - self.0.parameters.proof_size())

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use onesum_enclave::message::Refusal;
-use onesum_protocol::{EpochChain, RoundNumber};
+use onesum_log::{CommandError, RecoveryError};
+use onesum_protocol::{RoundNumber, Trust};
 use onesum_transport::TransportError;
 
-use crate::LinkError;
+use crate::{LinkError, SourceError};
 
 /// Why an attempt failed. Votes may have been cast nonetheless.
 #[derive(Debug, thiserror::Error)]
@@ -21,26 +22,45 @@ pub enum QuorumError {
     RoundFinished { next_round: RoundNumber },
     #[error("the enclave's release decision for the round differs from the requested one")]
     OtherRelease,
-    #[error("the validation query had no reply within {0:?}; the enclave replicas are too slow")]
-    QueryTimeout(Duration),
+    #[error("the batch had no certificate within {0:?}; the enclave replicas are too slow")]
+    BatchTimeout(Duration),
+    #[error("the enclave's log cannot take the command: {0}")]
+    InvalidCommand(#[from] CommandError),
+    #[error("the genesis or recovery is invalid: {0}")]
+    InvalidRecovery(#[from] RecoveryError),
+    #[error("the enclave's log decided other commands first; the attempt can be repeated")]
+    Contended,
+    #[error(transparent)]
+    Source(#[from] SourceError),
     #[error("the enclave URL {0} is not an https:// URL")]
     InvalidUrl(url::Url),
     #[error(transparent)]
     Transport(#[from] TransportError),
 }
 
-/// The errors of the replicas that prevented a quorum, each with its replica index.
-pub(crate) struct Failures(pub Vec<(u8, ReplicaError)>);
-
-impl From<Failures> for QuorumError {
-    fn from(Failures(mut failures): Failures) -> Self {
-        for (_, error) in &failures {
-            if let &ReplicaError::Refused(Refusal::RoundFinished { next_round }) = error {
-                return Self::RoundFinished { next_round };
-            }
+impl QuorumError {
+    /// Whether the stored batches or the members' seeds were missing, instead of replicas.
+    pub fn is_missing_input(&self) -> bool {
+        use ReplicaError::{MembersUnavailable, SeedsUnavailable};
+        match self {
+            Self::NoQuorum { failures } => (failures.iter())
+                .any(|(_, error)| matches!(error, MembersUnavailable | SeedsUnavailable)),
+            _ => matches!(self, Self::Source(_)),
         }
+    }
+
+    /// Summarizes the errors of the replicas that prevented a quorum, each after its replica index.
+    pub(crate) fn from_failures(failures: impl IntoIterator<Item = (u8, ReplicaError)>) -> Self {
+        let mut failures = Vec::from_iter(failures);
+        let find_cause = |(_, error): &(u8, ReplicaError)| match error {
+            &ReplicaError::Refused(Refusal::RoundFinished { next_round }) => {
+                Some(Self::RoundFinished { next_round })
+            }
+            ReplicaError::Source(error) => Some(error.clone().into()),
+            _ => None,
+        };
         failures.sort_by_key(|(replica_index, _)| *replica_index);
-        Self::NoQuorum { failures }
+        (failures.iter().find_map(find_cause)).unwrap_or(Self::NoQuorum { failures })
     }
 }
 
@@ -52,26 +72,34 @@ pub enum ReplicaError {
     Link(#[from] LinkError),
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("the replica has no state, and fewer than two other replicas with state answered")]
-    Empty,
-    #[error("the replica has no state; in a new task it generates one once all replicas are up")]
-    AwaitsGeneration,
+    #[error(transparent)]
+    LogRefused(#[from] onesum_log::Refusal),
     #[error(
-        "the replica started without its state, and votes once two voting peers have registered it, or on a new host all three"
+        "the replica has no state, and no other has shown one; a new task gets its first once all replicas are up"
     )]
-    NotAdmitted,
+    AwaitsGenesis,
+    #[error("the replica started without its state, and joins once a quorum of the others answers")]
+    NotMember,
     #[error(
-        "another host has replaced the replica's state, so it votes only once three current peers have registered it"
+        "another process has joined as this replica; stop this one, or restart it to take over"
     )]
     Replaced,
-    #[error("the replica is in a later epoch than the ledger, after {} recoveries", .0.0.len())]
-    LaterEpoch(EpochChain),
+    #[error("the replica is in a later epoch than the ledger, with recovery_count {}", .0.task.recovery_count())]
+    LaterEpoch(Box<Trust>),
+    #[error(
+        "the replica's log has another history than the ledger records; use the ledger with which it ran, or run `onesum recover`"
+    )]
+    OtherHistory,
     #[error("the reply is invalid: {0}")]
     InvalidReply(String),
-    #[error("the member list does not contain the requested set")]
+    #[error("the stored batches do not contain the requested members")]
     MembersUnavailable,
     #[error("another aggregator is sending the replica a different member list")]
     CompetingFeeder,
+    #[error("the replica lacks a member's seeds, and no two other replicas forwarded them")]
+    SeedsUnavailable,
+    #[error(transparent)]
+    Source(#[from] SourceError),
 }
 
 impl ReplicaError {
@@ -81,6 +109,10 @@ impl ReplicaError {
 
     pub(crate) fn from_unexpected_reply() -> Self {
         Self::from_invalid("it does not answer the request")
+    }
+
+    pub(crate) fn from_timeout(timeout: Duration) -> Self {
+        LinkError(format!("no reply within {timeout:?}")).into()
     }
 }
 

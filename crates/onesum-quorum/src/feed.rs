@@ -1,239 +1,312 @@
-//! Streams member lists to the replicas, so that only the last entries remain at the deadline.
+//! Streams certified batches to the replicas, so that only the last ones remain at the deadline.
 //!
 //! A feeder keeps no position that matters: each reply names the members that the replica holds,
 //! and the next request continues from there. Any number of aggregators can feed at once.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
 
-use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request};
-use onesum_protocol::{MemberList, MemberSet, ModelDigest, REPLICA_COUNT, RoundNumber};
-use parking_lot::RwLock;
+use futures::future::join_all;
+use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_protocol::{MemberSet, PublicKey, RoundNumber};
 
-use crate::quorum::list_replicas;
-use crate::{Quorum, ReplicaError};
-
-/// A round's member list, which grows while the round is open.
-pub type SharedMembers = Arc<RwLock<MemberList>>;
+use crate::repair::ReplicaBatches;
+use crate::{BatchSource, Quorum, ReplicaError, RoundMembers, SharedMembers};
 
 /// Replies without progress that one feed tolerates. A restart or a reset causes one; more mean
 /// that two different lists compete.
 const MAX_REPLIES_WITHOUT_PROGRESS: u32 = 3;
 
-/// New members for which [`Quorum::feed_new_entries`] waits. Longer requests verify faster per
-/// entry, and this leaves room in one request for the commit that crosses the threshold.
-const MIN_FEED_COUNT: u32 = MAX_APPEND_COUNT as u32 * 3 / 4;
+/// A replica has accumulators for this many rounds, from its next one on.
+const ACCUMULATOR_COUNT: u64 = 2;
 
-/// A member list, with the round and the model that its entries signed.
-#[derive(Clone)]
-pub(crate) struct RoundMembers {
+/// A round whose member list is final.
+pub(crate) struct ClosedRound<'a> {
     pub round: RoundNumber,
-    model_digest: ModelDigest,
-    pub list: SharedMembers,
+    pub set: MemberSet,
+    members: &'a SharedMembers,
+    source: &'a dyn BatchSource,
 }
 
-impl RoundMembers {
-    pub fn new(round: RoundNumber, model_digest: ModelDigest, list: &SharedMembers) -> Self {
+impl<'a> ClosedRound<'a> {
+    pub fn new(
+        round: RoundNumber,
+        members: &'a SharedMembers,
+        source: &'a dyn BatchSource,
+    ) -> Self {
         Self {
             round,
-            model_digest,
-            list: Arc::clone(list),
+            set: members.read().to_set(),
+            members,
+            source,
         }
     }
 }
 
-/// The background feeders' work.
+/// The members whose seeds one process has been seen to open, in rounds for which it has no accumulator.
 #[derive(Default)]
-pub(crate) struct Feeds {
-    /// Every list that the aggregator still holds, for replicas that restart.
-    lists: BTreeMap<RoundNumber, (ModelDigest, Weak<RwLock<MemberList>>)>,
-    /// The round that was last enqueued for every replica, and its member count at that time.
-    last_fed: Option<(RoundNumber, u32)>,
-    /// By replica index: the rounds to feed, or `None` while the replica has no feeder task.
-    queues: [Option<BTreeMap<RoundNumber, Feed>>; REPLICA_COUNT],
+struct CheckedMembers {
+    ballot_key: Option<PublicKey>,
+    sets: BTreeMap<RoundNumber, MemberSet>,
 }
 
 impl Quorum {
-    /// Returns at once. One background task per replica brings it up to the length of `members`,
-    /// earlier rounds first. After a failure it stops until the next call or probe.
-    pub fn feed_entries(
-        &self,
-        round: RoundNumber,
-        model_digest: ModelDigest,
-        members: &SharedMembers,
-    ) {
-        let member_count = members.read().count();
-        let mut feeds = self.0.feeds.lock();
-        feeds.last_fed = Some((round, member_count));
-        feeds.lists.retain(|_, (_, list)| list.strong_count() > 0);
-        feeds
-            .lists
-            .insert(round, (model_digest, Arc::downgrade(members)));
-        let members = RoundMembers::new(round, model_digest, members);
-        for replica_index in list_replicas() {
-            self.enqueue_feed(&mut feeds, replica_index, Feed::new(members.clone()));
-        }
+    /// Brings every member up to the lists of `source`, earlier rounds first, and repairs the seeds
+    /// that it lacks. A failure stops a replica's feed until the next [`Self::wake_feeder`].
+    pub async fn run_feeder(&self, source: &dyn BatchSource) -> Infallible {
+        let indexes = 0..self.0.connections.len() as u8;
+        join_all(indexes.map(|index| self.run_replica_feeder(index, source))).await[0]
     }
 
-    /// Calls [`Self::feed_entries`] if `round` is new or has grown by most of a request. Call it as
-    /// often as `members` grows. The next probe, or the request for a vote, sends the remainder.
-    pub fn feed_new_entries(
-        &self,
-        round: RoundNumber,
-        model_digest: ModelDigest,
-        members: &SharedMembers,
-    ) {
-        let last_fed = self.0.feeds.lock().last_fed;
-        let is_due = last_fed.is_none_or(|(last_round, last_count)| {
-            last_round != round || members.read().count().abs_diff(last_count) >= MIN_FEED_COUNT
-        });
-        if is_due {
-            self.feed_entries(round, model_digest, members);
-        }
+    /// Makes [`Self::run_feeder`] read the lists again. Call it whenever one has grown.
+    pub fn wake_feeder(&self) {
+        self.0.feeder_wakeups.send_replace(());
     }
 
-    /// Feeds one replica every known list of a round without an outcome.
-    pub(crate) fn resume_feeding(&self, replica_index: u8) {
-        let last_round = (self.0.last_outcome.lock().as_ref()).map(|last| last.statement.round());
-        let mut feeds = self.0.feeds.lock();
-        feeds.lists.retain(|round, _| Some(*round) > last_round);
-        for (round, (model_digest, list)) in feeds.lists.clone() {
-            if let Some(list) = list.upgrade() {
-                let members = RoundMembers::new(round, model_digest, &list);
-                self.enqueue_feed(&mut feeds, replica_index, Feed::new(members));
-            }
-        }
+    /// Returns the members of `round` that the replica last reported.
+    pub(crate) fn get_progress(&self, replica_index: u8, round: RoundNumber) -> Option<MemberSet> {
+        self.lock_observations(replica_index)
+            .progress
+            .get(&round)
+            .copied()
     }
 
-    /// Sends `request`, which needs the replica to hold exactly `target`, a prefix of `members`.
-    pub(crate) async fn call_with_entries(
+    /// Makes the replica hold exactly the members of `closed_round`. It has just reported `progress`.
+    pub(crate) async fn feed_closed_round(
         &self,
         replica_index: u8,
-        request: &Request,
-        members: &RoundMembers,
-        target: MemberSet,
-    ) -> Result<Reply, ReplicaError> {
-        let progress = match self.call_caught_up(replica_index, request).await {
-            Err(ReplicaError::Refused(Refusal::NeedEntries(progress))) => progress,
-            result => return result,
-        };
-        if members.list.read().to_prefix_set(target.count) != Some(target) {
-            return Err(ReplicaError::MembersUnavailable);
+        closed_round: &ClosedRound<'_>,
+        progress: Option<MemberSet>,
+    ) -> Result<(), ReplicaError> {
+        let &ClosedRound {
+            round,
+            set,
+            members,
+            source,
+        } = closed_round;
+        if let Some(progress) = progress {
+            self.lock_observations(replica_index)
+                .progress
+                .insert(round, progress);
         }
-        let mut feed = Feed {
-            final_count: Some(target.count),
-            progress: Some(progress),
-            ..Feed::new(members.clone())
-        };
-        while self.advance_feed(replica_index, &mut feed).await? {}
-        self.call_caught_up(replica_index, request).await
+        let members = Arc::clone(members);
+        (self.feed_round(
+            replica_index,
+            &RoundMembers { round, members },
+            Some(set),
+            source,
+        ))
+        .await
     }
 
-    fn enqueue_feed(&self, feeds: &mut Feeds, replica_index: u8, feed: Feed) {
-        let queue = feeds.queues[usize::from(replica_index)].get_or_insert_with(|| {
-            tokio::spawn(self.clone().run_feeder(replica_index));
-            BTreeMap::new()
-        });
-        queue.insert(feed.members.round, feed);
-    }
-
-    async fn run_feeder(self, replica_index: u8) {
-        let mut unfinished_feed = None;
-        while let Some(mut feed) = self.take_feed(replica_index, unfinished_feed.take()) {
-            match self.advance_feed(replica_index, &mut feed).await {
-                Ok(has_sent) => unfinished_feed = has_sent.then_some(feed),
-                Err(error) => {
-                    tracing::debug!(replica_index, round = %feed.members.round, %error, "feeding stopped")
-                }
+    async fn run_replica_feeder(&self, replica_index: u8, source: &dyn BatchSource) -> Infallible {
+        let (mut wakeups, mut states) = (self.0.feeder_wakeups.subscribe(), self.subscribe_state());
+        let mut checked = CheckedMembers::default();
+        loop {
+            if self.list_replicas().contains(&replica_index)
+                && let Err(error) = self.feed_replica(replica_index, source, &mut checked).await
+            {
+                tracing::debug!(replica_index, %error, "feeding stopped");
+            }
+            tokio::select! {
+                biased;
+                _ = wakeups.changed() => {}
+                _ = states.changed() => {}
             }
         }
     }
 
-    /// Requeues `unfinished_feed` and takes the earliest round's, or else marks the feeder stopped.
-    fn take_feed(&self, replica_index: u8, unfinished_feed: Option<Feed>) -> Option<Feed> {
-        let mut feeds = self.0.feeds.lock();
-        let slot = &mut feeds.queues[usize::from(replica_index)];
-        let mut queue = slot.take()?;
-        if let Some(feed) = unfinished_feed {
-            queue.entry(feed.members.round).or_insert(feed);
-        }
-        let (_, feed) = queue.pop_first()?;
-        *slot = Some(queue);
-        Some(feed)
-    }
-
-    /// Sends the feed's next request. Returns `false` if none is needed.
-    async fn advance_feed(&self, replica_index: u8, feed: &mut Feed) -> Result<bool, ReplicaError> {
-        let Some(request) = feed.build_request() else {
-            return Ok(false);
+    /// Gives the replica every unfinished round, and then tells it that it needs no more repair.
+    async fn feed_replica(
+        &self,
+        replica_index: u8,
+        source: &dyn BatchSource,
+        checked: &mut CheckedMembers,
+    ) -> Result<(), ReplicaError> {
+        let state = self.load_state_for(replica_index).await?;
+        let task = (state.state().tasks.get(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
+        let (ballot_key, needs_repair) = {
+            let mut observed = self.lock_observations(replica_index);
+            observed
+                .progress
+                .retain(|&round, _| round >= task.next_round);
+            (
+                observed
+                    .process
+                    .map(|(_, attestation)| attestation.ballot_key),
+                observed.needs_repair,
+            )
         };
-        let Reply::Progress(progress) = self.call_caught_up(replica_index, &request).await? else {
-            return Err(ReplicaError::from_unexpected_reply());
-        };
-        feed.record_progress(progress)?;
-        Ok(true)
+        checked
+            .sets
+            .retain(|&round, _| round >= task.next_round && checked.ballot_key == ballot_key);
+        checked.ballot_key = ballot_key;
+
+        let mut result = Ok(());
+        for round in source.list_rounds().await? {
+            let has_seeds = (state.state().find_descriptor(self.0.task_id, round.round))
+                .is_none_or(|descriptor| replica_index < descriptor.seed_count);
+            if round.round < task.next_round || !has_seeds {
+                continue;
+            }
+            result = result.and(
+                if round.round < task.next_round.advance_by(ACCUMULATOR_COUNT) {
+                    self.feed_round(replica_index, &round, None, source).await
+                } else {
+                    let set = checked.sets.entry(round.round).or_default();
+                    self.check_round(replica_index, &round, set, source).await
+                },
+            );
+            if let Err(ReplicaError::Link(_)) = result {
+                break;
+            }
+        }
+        result?;
+        if let Some(ballot_key) = ballot_key.filter(|_| needs_repair) {
+            (self.send_request(replica_index, Request::ConfirmRepair { ballot_key })).await?;
+            self.lock_observations(replica_index).needs_repair = false;
+        }
+        Ok(())
     }
-}
 
-/// One list on its way to one replica.
-struct Feed {
-    members: RoundMembers,
-    /// The exact count to reach, once the round is closed.
-    final_count: Option<u32>,
-    /// What the replica last reported.
-    progress: Option<MemberSet>,
-    replies_without_progress: u32,
-}
+    /// Feeds the replica up to the present length of the list, or to exactly `final_set`.
+    async fn feed_round(
+        &self,
+        replica_index: u8,
+        round: &RoundMembers,
+        final_set: Option<MemberSet>,
+        source: &dyn BatchSource,
+    ) -> Result<(), ReplicaError> {
+        let target_count = final_set.map_or_else(|| round.members.read().count(), |set| set.count);
+        let mut replies_without_progress = 0;
+        while replies_without_progress <= MAX_REPLIES_WITHOUT_PROGRESS {
+            let _turn = self.0.connections[usize::from(replica_index)]
+                .feed_lock
+                .lock()
+                .await;
+            let known = self.get_progress(replica_index, round.round);
+            let reply = match known {
+                // An empty append only asks for the progress, which other aggregators advance too.
+                None => {
+                    self.append_batches(replica_index, round.round, MemberSet::default(), None)
+                        .await?
+                }
+                // Another aggregator has read further in the ledger.
+                Some(known) if known.count > target_count && final_set.is_none() => return Ok(()),
+                Some(known) => {
+                    let is_prefix = known.count <= target_count
+                        && round.members.read().to_prefix_set(known.count) == Some(known);
+                    if is_prefix && known.count == target_count {
+                        return Ok(());
+                    }
+                    let missing = is_prefix.then_some(known.count..target_count);
+                    self.advance_feed(replica_index, round, known, missing, source)
+                        .await?
+                }
+            };
+            let Reply::Progress(progress) = reply else {
+                return Err(ReplicaError::from_unexpected_reply());
+            };
+            self.lock_observations(replica_index)
+                .progress
+                .insert(round.round, progress);
+            replies_without_progress +=
+                u32::from(known.is_some_and(|known| progress.count <= known.count));
+        }
+        Err(ReplicaError::CompetingFeeder)
+    }
 
-impl Feed {
-    fn new(members: RoundMembers) -> Self {
-        Self {
-            members,
-            final_count: None,
-            progress: None,
-            replies_without_progress: 0,
+    /// Appends the first of the `missing` members to `known`. Without those, it empties the accumulator.
+    async fn advance_feed(
+        &self,
+        replica_index: u8,
+        round: &RoundMembers,
+        known: MemberSet,
+        missing: Option<Range<u32>>,
+        source: &dyn BatchSource,
+    ) -> Result<Reply, ReplicaError> {
+        let batches = match missing {
+            Some(indexes) => {
+                self.0
+                    .batch_cache
+                    .load_batches(source, round, indexes)
+                    .await?
+            }
+            None => Vec::new(),
+        };
+        if batches.is_empty() {
+            let request = Request::ResetEntries {
+                task_id: self.0.task_id,
+                round: round.round,
+                expected: known,
+            };
+            return self.call_member(replica_index, |_| request.clone()).await;
+        }
+        let mut batches = self
+            .view_batches(replica_index, round.round, &batches)
+            .await?;
+        let append = self.append_batches(replica_index, round.round, known, Some(&batches));
+        match append.await {
+            Err(ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
+                self.repair_batches(&mut batches, source).await?;
+                (self.append_batches(replica_index, round.round, known, Some(&batches))).await
+            }
+            result => result,
         }
     }
 
-    fn build_request(&self) -> Option<Request> {
-        let round = self.members.round;
-        let build_append = |prefix, entries| Request::AppendEntries {
+    async fn append_batches(
+        &self,
+        replica_index: u8,
+        round: RoundNumber,
+        prefix: MemberSet,
+        batches: Option<&ReplicaBatches>,
+    ) -> Result<Reply, ReplicaError> {
+        let build_request = |_: &_| Request::AppendEntries {
+            task_id: self.0.task_id,
             round,
-            model_digest: self.members.model_digest,
             prefix,
-            entries,
+            batches: batches.map(ReplicaBatches::to_views).unwrap_or_default(),
         };
-        // An empty append only asks for the progress, which other aggregators advance too.
-        let Some(progress) = self.progress else {
-            return Some(build_append(MemberSet::default(), Vec::new()));
-        };
-        let members = self.members.list.read();
-        let target_count = self.final_count.unwrap_or(members.count());
-        if progress.count > target_count && self.final_count.is_none() {
-            // Another aggregator has read further in the ledger.
-            return None;
-        }
-        if progress.count > target_count || members.to_prefix_set(progress.count) != Some(progress)
-        {
-            return Some(Request::ResetEntries {
-                round,
-                expected: progress,
-            });
-        }
-        let missing = members
-            .entries()
-            .get(progress.count as usize..target_count as usize)?;
-        let batch = missing.chunks(MAX_APPEND_COUNT).next()?;
-        Some(build_append(progress, batch.to_vec()))
+        self.call_member(replica_index, build_request).await
     }
 
-    fn record_progress(&mut self, progress: MemberSet) -> Result<(), ReplicaError> {
-        let previous = self.progress.replace(progress);
-        if previous.is_some_and(|previous| progress.count <= previous.count) {
-            self.replies_without_progress += 1;
+    /// Repairs the members after `checked`, in a round for which the replica has no accumulator yet.
+    async fn check_round(
+        &self,
+        replica_index: u8,
+        round: &RoundMembers,
+        checked: &mut MemberSet,
+        source: &dyn BatchSource,
+    ) -> Result<(), ReplicaError> {
+        let target_count = round.members.read().count();
+        if round.members.read().to_prefix_set(checked.count) != Some(*checked) {
+            *checked = MemberSet::default();
         }
-        if self.replies_without_progress > MAX_REPLIES_WITHOUT_PROGRESS {
-            return Err(ReplicaError::CompetingFeeder);
+        while checked.count < target_count {
+            let indexes = checked.count..target_count;
+            let batches = self
+                .0
+                .batch_cache
+                .load_batches(source, round, indexes)
+                .await?;
+            if batches.is_empty() {
+                *checked = MemberSet::default();
+                return Err(ReplicaError::MembersUnavailable);
+            }
+            let mut views = self
+                .view_batches(replica_index, round.round, &batches)
+                .await?;
+            self.repair_batches(&mut views, source).await?;
+            let count = checked.count
+                + batches
+                    .iter()
+                    .map(|batch| batch.count_members())
+                    .sum::<u32>();
+            *checked = (round.members.read().to_prefix_set(count))
+                .ok_or(ReplicaError::MembersUnavailable)?;
         }
         Ok(())
     }

@@ -1,26 +1,23 @@
-//! Asks all replicas at once, and returns as soon as enough of them agree.
+//! Asks several replicas at once, and returns as soon as enough of them agree.
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use onesum_enclave::message::{Proof, Proposal, Refusal, Reply};
-use onesum_protocol::{Certificate, QUORUM_SIZE, Statement, Vote};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 
-use crate::error::Failures;
-use crate::quorum::list_replicas;
-use crate::{Quorum, QuorumError, ReplicaError};
+use crate::{QuorumError, ReplicaError};
 
-/// Runs `ask_replica` for every replica until `required_count` of them return the same key.
+/// Runs `ask_replica` for each of `indexes` until `required_count` of them return the same key.
 /// Returns that key with each of those replicas' index and value, by ascending index.
 ///
 /// It fails as soon as too few replicas remain, without waiting for them.
 pub(crate) async fn gather_matching<K: PartialEq, V, F>(
+    indexes: impl IntoIterator<Item = u8>,
     required_count: usize,
     ask_replica: impl Fn(u8) -> F,
 ) -> Result<(K, Vec<(u8, V)>), QuorumError>
 where
     F: Future<Output = Result<(K, V), ReplicaError>>,
 {
-    let mut pending = ask_replicas(ask_replica);
+    let mut pending = ask_replicas(indexes, ask_replica);
     let mut groups: Vec<(K, Vec<(u8, V)>)> = Vec::new();
     let mut failures = Vec::new();
     while let Some((replica_index, result)) = pending.next().await {
@@ -48,78 +45,51 @@ where
         let replies = groups.iter().flat_map(|group| &group.1);
         failures.extend(replies.map(|(replica_index, _)| (*replica_index, disagreement.clone())));
     }
-    Err(Failures(failures).into())
+    Err(QuorumError::from_failures(failures))
 }
 
-impl Quorum {
-    /// Collects a quorum of valid votes for one statement, each with an attachment.
-    pub(crate) async fn gather_certificate<T: Statement + PartialEq, V, F>(
-        &self,
-        request_vote: impl Fn(u8) -> F,
-    ) -> Result<(Certificate<T>, [V; QUORUM_SIZE]), QuorumError>
-    where
-        F: Future<Output = Result<(T, Vote, V), ReplicaError>>,
-    {
-        let request_valid_vote = |replica_index| {
-            let reply = request_vote(replica_index);
-            async move {
-                let (statement, vote, attachment) = reply.await?;
-                require_replica(vote.replica_index, replica_index)?;
-                (vote.verify(&statement, self.task())).map_err(ReplicaError::from_invalid)?;
-                Ok((statement, (vote, attachment)))
-            }
-        };
-        let (statement, replies) = gather_matching(QUORUM_SIZE, request_valid_vote).await?;
-        let (votes, attachments): (Vec<_>, Vec<_>) =
-            replies.into_iter().map(|reply| reply.1).unzip();
-        let certificate = Certificate::assemble(statement, votes);
-        Ok((certificate.zip(attachments.try_into().ok())).expect("a quorum of replicas voted"))
-    }
+/// Like [`gather_matching`], for replies that need not agree.
+pub(crate) async fn gather_replies<V, F>(
+    indexes: impl IntoIterator<Item = u8>,
+    required_count: usize,
+    ask_replica: impl Fn(u8) -> F,
+) -> Result<Vec<(u8, V)>, QuorumError>
+where
+    F: Future<Output = Result<V, ReplicaError>>,
+{
+    let ask_with_unit_key = |index| ask_replica(index).map_ok(|value| ((), value));
+    let gather = gather_matching(indexes, required_count, ask_with_unit_key);
+    Ok(gather.await?.1)
+}
 
-    /// Collects valid acknowledgements of `proposal` until three of them are consistent.
-    pub(crate) async fn gather_proof<const PHASE: u8, F>(
-        &self,
-        proposal: Proposal,
-        request_ack: impl Fn(u8) -> F,
-    ) -> Result<Proof<PHASE>, Failures>
-    where
-        F: Future<Output = Result<Reply, ReplicaError>>,
-    {
-        let verify_reply = |replica_index, reply| {
-            let Reply::Ack(ack) = reply else {
-                return Err(ReplicaError::from_unexpected_reply());
-            };
-            require_replica(ack.vote.replica_index, replica_index)?;
-            Proof::<PHASE>::verify_ack(proposal, &ack, self.task())
-                .map_err(ReplicaError::from_invalid)?;
-            Ok(ack)
-        };
-        let mut pending = ask_replicas(request_ack);
-        let (mut acks, mut failures) = (Vec::new(), Vec::new());
-        while acks.len() + pending.len() >= QUORUM_SIZE
-            && let Some((replica_index, result)) = pending.next().await
-        {
-            match result.and_then(|reply| verify_reply(replica_index, reply)) {
-                Ok(ack) => acks.push(ack),
-                Err(error) => failures.push((replica_index, error)),
-            }
-            if let Some(proof) = Proof::assemble(proposal, &acks) {
-                return Ok(proof);
-            }
+/// Waits for the reply of each of `indexes`, and returns them in that order, or else every error.
+pub(crate) async fn gather_all<V, F>(
+    indexes: &[u8],
+    ask_replica: impl Fn(u8) -> F,
+) -> Result<Vec<V>, QuorumError>
+where
+    F: Future<Output = Result<V, ReplicaError>>,
+{
+    let results = futures::future::join_all(indexes.iter().copied().map(ask_replica)).await;
+    let (mut values, mut failures) = (Vec::new(), Vec::new());
+    for (&replica_index, result) in indexes.iter().zip(results) {
+        match result {
+            Ok(value) => values.push(value),
+            Err(error) => failures.push((replica_index, error)),
         }
-        let superseded_acks = acks.iter().filter(|ack| ack.is_superseded(&acks));
-        failures.extend(
-            superseded_acks.map(|ack| (ack.vote.replica_index, Refusal::Superseded.into())),
-        );
-        Err(Failures(failures))
+    }
+    match failures.is_empty() {
+        true => Ok(values),
+        false => Err(QuorumError::from_failures(failures)),
     }
 }
 
-/// Runs `ask_replica` for every replica, and yields each result with its replica index.
-fn ask_replicas<F: Future>(
+/// Runs `ask_replica` for each of `indexes`, and yields each result with its replica index.
+pub(crate) fn ask_replicas<F: Future>(
+    indexes: impl IntoIterator<Item = u8>,
     ask_replica: impl Fn(u8) -> F,
 ) -> FuturesUnordered<impl Future<Output = (u8, F::Output)>> {
-    list_replicas()
+    (indexes.into_iter())
         .map(|index| ask_replica(index).map(move |result| (index, result)))
         .collect()
 }

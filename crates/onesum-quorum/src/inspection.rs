@@ -1,48 +1,52 @@
-//! Reads what a replica holds in its own epoch, and changes nothing.
+//! Reads what a replica holds in its own history, and changes nothing.
 
-use onesum_enclave::message::{Refusal, Reply, Request};
-use onesum_protocol::{Certificate, Digest, Outcome, Signed, Task};
+use onesum_enclave::message::Status;
+use onesum_log::VerifiedState;
+use onesum_protocol::{Certificate, Digest, Outcome, Signed, Trust, generate_secret};
 
 use crate::{LedgerMark, Quorum, ReplicaError};
 
-/// What a recovery must know of a replica before it ends the replica's epoch.
+/// What a recovery must know of a replica before it ends the replica's history.
 #[derive(Clone, Debug)]
 pub struct ReplicaRecords {
-    /// The replica's epoch, whose chain is verified.
-    pub task: Task,
-    /// Whether it holds that epoch's ratchet. It need not be a voter.
-    pub has_state: bool,
+    /// The replica's certified state.
+    pub state: Option<VerifiedState>,
+    /// The trust with the chain of that state, or else the client's.
+    pub trust: Trust,
+    /// Whether its ballot key is a member's in that state.
+    pub is_member: bool,
+    /// The digest of its binary, as its platform attests it.
+    pub measurement: Digest,
     /// Its ledger mark, whose signature the caller must verify.
     pub ledger_mark: Option<Signed<LedgerMark>>,
-    /// Its latest outcome, which is verified.
+    /// The last outcome in that state.
     pub last_outcome: Option<Certificate<Outcome>>,
 }
 
 impl Quorum {
-    /// Reads one replica's records, whichever epoch it is in.
+    /// Reads one replica's records, whichever history it is in.
     pub async fn inspect_replica(&self, replica_index: u8) -> Result<ReplicaRecords, ReplicaError> {
-        let request = &Request::GetStatus {
-            challenge: Digest::default(),
-            recipient: None,
+        let certified = self.read_state(replica_index).await?;
+        let state = (certified.map(|certified| self.verify_state(&certified))).transpose()?;
+        let trust = match &state {
+            Some(state) => {
+                (state.to_trust(&self.get_trust())).map_err(ReplicaError::from_invalid)?
+            }
+            None => self.get_trust(),
         };
-        let mut client = self.clone();
-        let mut result = client.send_request(replica_index, request).await;
-        if let Err(ReplicaError::Refused(Refusal::OtherEpoch(chain))) = &result {
-            let trust = self.0.trust.with_epochs(chain);
-            client = self.with_trust(trust.map_err(ReplicaError::from_invalid)?);
-            result = client.send_request(replica_index, request).await;
-        }
-        let Reply::Status(reply) = result? else {
-            return Err(ReplicaError::from_unexpected_reply());
-        };
-        let (task, has_state) = (client.task().clone(), reply.status.is_some());
-        let (ledger_mark, last_outcome) = (reply.status)
-            .map(|status| (status.statement.ledger_mark, status.statement.last_outcome))
-            .unwrap_or_default();
+        let client = self.with_trust(trust.clone());
+        let challenge = Digest(*generate_secret());
+        let reply = client.fetch_status(replica_index, challenge).await?;
+        let ballot_key = reply.attestation.statement.ballot_key;
+        let Status { ledger_mark, .. } = reply.status.statement;
         Ok(ReplicaRecords {
-            last_outcome: last_outcome.filter(|outcome| outcome.verify(&task).is_ok()),
-            task,
-            has_state,
+            is_member: (state.iter())
+                .any(|state| state.state().has_member(replica_index, ballot_key)),
+            last_outcome: (state.as_ref())
+                .and_then(|state| state.certified().outcomes.get(&self.0.task_id).cloned()),
+            measurement: reply.attestation.statement.measurement,
+            state,
+            trust,
             ledger_mark,
         })
     }

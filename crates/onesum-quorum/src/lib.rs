@@ -1,35 +1,56 @@
 //! The aggregator's client of the enclave replicas.
 //!
 //! Each method of [`Quorum`] makes one bounded attempt, which the caller may repeat or cancel. It
-//! asks all four replicas at once, catches up those that need it, verifies each reply, and returns
-//! as soon as enough have answered: one slow or dead replica adds no delay. A validation query
-//! needs only one replica.
+//! verifies each reply, and returns as soon as enough replicas have answered: one slow, dead or
+//! lying replica costs little time and changes no result.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `link`, `connection`, `quorum`, `gather` | Calls to one replica, and to all |
+//! | `state`, `proposer` | The latest state of the decision log, and the decision of one command |
+//! | `link_request`, `joins` | Changes of the members |
+//! | `status`, `catch_up`, `confirmation`, `watermark`, `inspection` | What each replica holds beside the log |
+//! | `announcement`, `certification`, `tally`, `balancer` | A round's intake |
+//! | `batches`, `feed`, `repair`, `forwarding` | Giving each replica its members' seeds |
+//! | `release`, `outcome` | A round's end |
 
+mod announcement;
+mod balancer;
+mod batches;
 mod catch_up;
+mod certification;
 mod confirmation;
-mod decisions;
-mod epoch_entry;
+mod connection;
 mod error;
 mod feed;
-mod fencing;
+mod forwarding;
 mod gather;
-mod generation;
 mod inspection;
+mod joins;
 mod link;
+mod link_request;
+mod outcome;
 mod proposer;
 mod quorum;
+mod release;
+mod repair;
+mod state;
 mod status;
+mod tally;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod validation;
 mod watermark;
 
+pub use batches::{BatchSource, RoundMembers, SharedMembers, SourceError, StoredBatch};
+pub use certification::{BatchRejection, Certification};
 pub use error::{QuorumError, ReplicaError};
-pub use feed::SharedMembers;
 pub use inspection::ReplicaRecords;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
+pub use link_request::LinkRequest;
 pub use onesum_enclave::message::{
     Exclusion, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,
 };
 pub use quorum::Quorum;
+pub use release::ReleasedSums;
 pub use status::ReplicaState;
+pub use watermark::SwapReply;

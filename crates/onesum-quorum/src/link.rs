@@ -6,7 +6,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use onesum_enclave::message::{CALL_PATH, MAX_REPLY_BYTES, PEAK_MEMORY_HEADER};
-use onesum_protocol::REPLICA_COUNT;
 use onesum_transport::{ClientTls, build_client, format_error_chain};
 use url::Url;
 
@@ -42,14 +41,12 @@ pub struct HttpLink {
 impl HttpLink {
     /// Returns the links to the launchers at `urls`. It reads `tls` but connects lazily.
     pub fn connect_replicas(
-        urls: &[Url; REPLICA_COUNT],
+        urls: &[Url],
         tls: &ClientTls,
-    ) -> Result<[Arc<dyn ReplicaLink>; REPLICA_COUNT], QuorumError> {
+    ) -> Result<Vec<Arc<dyn ReplicaLink>>, QuorumError> {
         let client = build_client(Some(tls))?;
-        let [first, second, third, fourth] = urls.each_ref().map(|url| {
-            Self::new(client.clone(), url).map(|link| Arc::new(link) as Arc<dyn ReplicaLink>)
-        });
-        Ok([first?, second?, third?, fourth?])
+        let connect_replica = |url| Ok(Arc::new(Self::new(client.clone(), url)?) as _);
+        urls.iter().map(connect_replica).collect()
     }
 
     /// Addresses the launcher at the host and port of `url`. It does no I/O.

@@ -1,157 +1,218 @@
-//! Drives the decision of one subject in one round, starting at ballot 0.
-//!
-//! A replica that refuses shows its ballot and lock, which the proposer verifies and adopts. It
-//! opens a new ballot only if the latest one is split, so proposers of equal values open none.
+//! Carries the calls of a [`Proposer`], and gives it a clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onesum_enclave::message::{
-    Acceptor, Ballot, Confirmation, Lock, Refusal, Request, Subject, Value, VoteRequest,
-};
-use onesum_protocol::{Digest, RoundNumber};
-use tokio::time::sleep;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use onesum_enclave::message::{Refusal, Request};
+use onesum_log::{self as log, Call, Command, Proposer, Response, VerifiedState};
+use onesum_protocol::{Hashable, generate_secret};
+use tokio::time::{Instant, sleep_until};
 
-use crate::error::Failures;
-use crate::feed::RoundMembers;
+use crate::feed::ClosedRound;
+use crate::quorum::to_log_response;
 use crate::{Quorum, QuorumError, ReplicaError};
 
-/// Bounds one call. An attempt fails only if it meets another proposer's votes.
-const MAX_ATTEMPT_COUNT: u32 = 12;
+/// Bounds the ballots of one decision. A ballot fails only if it meets another proposer's votes.
+const MAX_BALLOT_COUNT: u32 = 12;
 
-/// The wait before a new ballot is up to 255 of these for each failed attempt.
+/// Bounds the calls to one replica in one decision. A ballot takes three.
+const MAX_CALL_COUNT: u32 = 5 * MAX_BALLOT_COUNT;
+
+/// Bounds the commands of one call. Each is its own, or one of another proposer.
+const MAX_COMMAND_COUNT: usize = 8;
+
+/// The wait before a new ballot is up to 255 of these for each failed one, besides the round trips.
 const BACKOFF_UNIT: Duration = Duration::from_micros(200);
 
-const BACKOFF_CONTEXT: &str = "onesum v1 ballot backoff";
+/// While a quorum could still agree, a conflict opens no ballot for this time, for each failed one.
+/// Otherwise one lying replica could restart every ballot.
+const SLOW_VOTE_TIMEOUT: Duration = Duration::from_millis(250);
 
-pub(crate) struct Proposer<'a> {
-    quorum: &'a Quorum,
-    round: RoundNumber,
-    subject: Subject,
-    /// The latest certified ballot and lock that any replica has shown.
-    latest: Acceptor,
+/// What a caller needs of the log, given its latest state.
+pub(crate) enum Step<T> {
+    Propose(Command),
+    Done(T),
 }
 
-/// What replicas need to validate a value that has no lock.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Evidence<'a> {
-    /// The entries of a release.
-    pub members: Option<&'a RoundMembers>,
-    /// The release decision that an outcome follows.
-    pub release: Option<&'a Confirmation>,
-}
-
-impl<'a> Proposer<'a> {
-    pub fn new(quorum: &'a Quorum, round: RoundNumber, subject: Subject) -> Self {
-        Self {
-            quorum,
-            round,
-            subject,
-            latest: Acceptor::default(),
-        }
-    }
-
-    /// Decides `value`, or the value of a lock that a replica shows.
-    pub async fn decide_value(
-        &mut self,
-        value: Value,
-        evidence: Evidence<'_>,
-    ) -> Result<Confirmation, QuorumError> {
-        let mut attempt_count = 0;
-        loop {
-            let failures = match self.run_ballot(value, evidence).await {
-                Ok(confirmation) => return Ok(confirmation),
-                Err(failures) => failures,
-            };
-            attempt_count += 1;
-            let attempted = (self.latest.ballot.clone(), self.latest.lock.clone());
-            let has_conflict = self.record_conflicts(&failures);
-            if !has_conflict || attempt_count == MAX_ATTEMPT_COUNT {
-                return Err(failures.into());
-            }
-            if (&attempted.0, &attempted.1) == (&self.latest.ballot, &self.latest.lock) {
-                self.open_next_ballot(value, attempt_count).await?;
-            }
-        }
-    }
-
-    /// Adopts the certificates in one replica's `report`. Returns whether they are valid.
-    pub fn record_report(&mut self, report: &Acceptor) -> bool {
-        let is_valid = report.is_valid(self.quorum.task(), self.round, self.subject);
-        if is_valid {
-            self.latest.merge(report);
-        }
-        is_valid
-    }
-
-    /// The value of the latest lock that a replica has shown.
-    pub fn locked_value(&self) -> Option<Value> {
-        self.latest.locked_value()
-    }
-
-    async fn run_ballot(
-        &mut self,
-        value: Value,
-        evidence: Evidence<'_>,
-    ) -> Result<Confirmation, Failures> {
-        let lock = match &self.latest.lock {
-            Some(lock) if lock.proposal.ballot_number >= self.latest.ballot.number() => {
-                lock.clone()
-            }
-            _ => self.gather_votes(value, evidence).await?,
-        };
-        self.latest.lock = Some(lock.clone());
-        let (proposal, request) = (lock.proposal, Request::HoldLock(Box::new(lock)));
-        let hold_lock = |index| self.quorum.call_caught_up(index, &request);
-        self.quorum.gather_proof(proposal, hold_lock).await
-    }
-
-    async fn gather_votes(&self, value: Value, evidence: Evidence<'_>) -> Result<Lock, Failures> {
-        let (quorum, round) = (self.quorum, self.round);
-        let request = VoteRequest {
-            round,
-            ballot: self.latest.ballot.clone(),
-            value: self.latest.locked_value().unwrap_or(value),
-            lock: self.latest.lock.clone(),
-            release: evidence.release.cloned(),
-        };
-        let proposal = request.to_proposal(quorum.task());
-        let request = &Request::CastVote(Box::new(request));
-        let cast_vote = |index| async move {
-            match (proposal.value, evidence.members) {
-                (Value::Release(Some(release)), Some(members)) => {
-                    (quorum.call_with_entries(index, request, members, release.members)).await
+impl Quorum {
+    /// Decides the commands that `plan_step` returns, until it is done. A quorum of members has then
+    /// adopted the last state that it was given. Voters that need entries get those of `closed_round`.
+    pub(crate) async fn advance_log<T, F>(
+        &self,
+        closed_round: Option<&ClosedRound<'_>>,
+        plan_step: impl Fn(VerifiedState) -> F,
+    ) -> Result<T, QuorumError>
+    where
+        F: Future<Output = Result<Step<T>, QuorumError>>,
+    {
+        let (mut state, mut is_adopted) = (self.load_state().await?, false);
+        for _ in 0..MAX_COMMAND_COUNT {
+            match plan_step(state.clone()).await {
+                Ok(Step::Propose(command)) => {
+                    state = self.decide_command(state, command, closed_round).await?;
                 }
-                _ => quorum.call_caught_up(index, request).await,
+                Ok(Step::Done(value)) if is_adopted => return Ok(value),
+                Err(error) if is_adopted && self.get_state().as_ref() == Some(&state) => {
+                    return Err(error);
+                }
+                // The state may be outdated, or known to fewer than a quorum.
+                _ => state = self.fetch_state().await?,
             }
-        };
-        quorum.gather_proof(proposal, cast_vote).await
+            is_adopted = true;
+        }
+        Err(QuorumError::Contended)
     }
 
-    /// Returns whether any of `failures` is a valid report of a conflict.
-    fn record_conflicts(&mut self, failures: &Failures) -> bool {
-        let mut has_conflict = false;
-        for (_, error) in &failures.0 {
-            if let ReplicaError::Refused(Refusal::Conflict(report)) = error {
-                has_conflict |= self.record_report(report);
+    /// Returns a state after `state` that a quorum has adopted. Another command may have led to it.
+    async fn decide_command(
+        &self,
+        state: VerifiedState,
+        command: Command,
+        closed_round: Option<&ClosedRound<'_>>,
+    ) -> Result<VerifiedState, QuorumError> {
+        let _turn = self.0.decision_lock.lock().await;
+        let spare_count = state.replica_set().spare_count();
+        let mut proposer = Proposer::new(state, command);
+        let mut pending = FuturesUnordered::new();
+        // By replica index: the number of its latest call, and that call's error.
+        let (mut call_numbers, mut failures) = (BTreeMap::new(), BTreeMap::new());
+        let (mut ballot_count, mut conflict_at) = (1, None);
+        loop {
+            match proposer.get_result() {
+                Some(Ok(decision)) => {
+                    // This fails only if the caller has bound the client to another history.
+                    (self.keep_state(decision.state.clone()))
+                        .map_err(|_| QuorumError::Contended)?;
+                    return Ok(decision.state);
+                }
+                Some(Err(_)) => break,
+                None => {}
+            }
+            for call in proposer.take_calls() {
+                let number = call_numbers.entry(call.replica_index).or_insert(0_u32);
+                *number += 1;
+                failures.remove(&call.replica_index);
+                let number = *number;
+                if number > MAX_CALL_COUNT {
+                    let error = ReplicaError::from_invalid("it keeps asking for the state");
+                    failures.insert(call.replica_index, error);
+                    continue;
+                }
+                pending.push(async move {
+                    let result = self.send_proposer_call(&call, closed_round).await;
+                    (call, number, result)
+                });
+            }
+            let conflict_count = failures
+                .values()
+                .filter(|&error| is_conflict(error))
+                .count();
+            if failures.len() - conflict_count > spare_count {
+                break;
+            }
+            let next_ballot_at = if proposer.has_conflict() {
+                let is_lost = failures.len() > spare_count || pending.is_empty();
+                let (since, backoff) = *conflict_at
+                    .get_or_insert_with(|| (Instant::now(), self.draw_backoff(ballot_count)));
+                Some(since + backoff + SLOW_VOTE_TIMEOUT * ballot_count * u32::from(!is_lost))
+            } else {
+                conflict_at = None;
+                None
+            };
+            let wait_for_ballot = async {
+                sleep_until(next_ballot_at?).await;
+                Some(())
+            };
+            tokio::select! {
+                biased;
+                Some((call, number, result)) = pending.next() => {
+                    let error = match result {
+                        Ok(response) => {
+                            let refusal = response.0.as_ref().err().cloned();
+                            proposer.handle_response(&call, response);
+                            refusal.map(ReplicaError::from)
+                        }
+                        Err(error) => Some(error),
+                    };
+                    if call_numbers[&call.replica_index] == number {
+                        failures.extend(error.map(|error| (call.replica_index, error)));
+                    }
+                }
+                Some(()) = wait_for_ballot => {
+                    if ballot_count == MAX_BALLOT_COUNT {
+                        break;
+                    }
+                    tracing::info!(ballot_count, "the replicas' votes conflict; opening a new ballot");
+                    (ballot_count, conflict_at) = (ballot_count + 1, None);
+                    proposer.handle_timeout();
+                }
+                else => break,
             }
         }
-        has_conflict
+        Err(QuorumError::from_failures(failures))
     }
 
-    async fn open_next_ballot(
-        &mut self,
-        value: Value,
-        attempt_count: u32,
-    ) -> Result<(), QuorumError> {
-        let successor = self.latest.ballot.to_successor(self.quorum.task());
-        // Proposers of different values wait for different times, so they do not split it again.
-        let jitter = Digest::hash_in_context(BACKOFF_CONTEXT, &(value, successor)).0[0];
-        sleep(BACKOFF_UNIT * u32::from(jitter) * attempt_count).await;
-        let (round, subject, ballot) = (self.round, self.subject, successor.number);
-        tracing::info!(%round, ?subject, ballot, "the replicas' votes conflict; opening a new ballot");
-        let request = Request::EndorseBallot(self.latest.ballot.clone());
-        let certificate = self.quorum.certify_statement(successor, &request).await?;
-        self.latest.ballot = Ballot(Some(certificate));
-        Ok(())
+    /// Competing proposers wait for different times, so that they do not split the votes again.
+    fn draw_backoff(&self, ballot_count: u32) -> Duration {
+        let unit = BACKOFF_UNIT + self.estimate_round_trip() / 64;
+        unit * u32::from(generate_secret()[0]) * ballot_count
     }
+
+    async fn send_proposer_call(
+        &self,
+        call: &Call,
+        closed_round: Option<&ClosedRound<'_>>,
+    ) -> Result<Response, ReplicaError> {
+        let replica_index = call.replica_index;
+        if let Some(reply) = self.recall_adoption(call) {
+            return Ok(Response(Ok(reply)));
+        }
+        let send_request = || self.send_request(replica_index, Request::Log(call.request.clone()));
+        let reply = match (send_request().await, closed_round) {
+            (Err(ReplicaError::Refused(Refusal::NeedEntries(progress))), Some(closed_round)) => {
+                (self.feed_closed_round(replica_index, closed_round, Some(progress))).await?;
+                send_request().await?
+            }
+            (result, _) => result?,
+        };
+        let response = to_log_response(reply)?;
+        match (&call.request, &response.0) {
+            (log::Request::AdoptState(sent), Ok(log::Reply::Adopted { ballot_key, .. })) => {
+                if !sent.state.has_member(replica_index, *ballot_key) {
+                    return Err(ReplicaError::NotMember);
+                }
+                self.lock_observations(replica_index).adopted_digest = Some(sent.state.digest());
+            }
+            // The proposer would follow a recovery.
+            (_, Err(log::Refusal::LaterState(later))) => self.accept_state(later)?,
+            (_, Err(log::Refusal::OtherState)) => {
+                self.lock_observations(replica_index).adopted_digest = None;
+            }
+            _ => {}
+        }
+        Ok(response)
+    }
+
+    /// Saves a round trip if the member is known to hold the state of `call`. Any lock that its reply
+    /// would have shown comes with its refusal of a vote instead.
+    fn recall_adoption(&self, call: &Call) -> Option<log::Reply> {
+        let log::Request::AdoptState(sent) = &call.request else {
+            return None;
+        };
+        let adopted_digest = self.lock_observations(call.replica_index).adopted_digest?;
+        (adopted_digest == sent.state.digest()).then_some(())?;
+        Some(log::Reply::Adopted {
+            ballot_key: (*sent
+                .state
+                .ballot_keys
+                .get(usize::from(call.replica_index))?)?,
+            acceptor: Box::default(),
+        })
+    }
+}
+
+fn is_conflict(error: &ReplicaError) -> bool {
+    matches!(error, ReplicaError::LogRefused(log::Refusal::Conflict(_)))
 }

@@ -1,221 +1,158 @@
-//! The handle to the four replicas, and a single bounded call to one of them.
+//! The handle to the replicas.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_enclave::message::{Call, Confirmation, IncarnationVector, Refusal, Reply, Request};
-use onesum_protocol::{
-    Certificate, DecodeError, Digest, Document, Outcome, REPLICA_COUNT, Task, Trust,
-};
+use onesum_enclave::message::{Call, Reply, Request, count_required_peers};
+use onesum_log::VerifiedState;
+use onesum_protocol::{Document, ReplicaSet, TaskId, Trust};
 use onesum_transport::ClientTls;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
 use url::Url;
 
-use crate::feed::Feeds;
-use crate::validation::QueryBalancer;
+use crate::balancer::Balancer;
+use crate::batches::BatchCache;
+use crate::connection::{Connection, Observations};
+use crate::outcome::SeedShares;
 use crate::{HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
 
-/// Bounds one request. The slowest takes a sync of the replica's disk, or tens of milliseconds.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Bounds the connections and tasks that an unresponsive replica can hold, for validation
-/// queries and for other requests each.
-const MAX_CALLS_IN_FLIGHT: usize = 32;
-
-/// A client of the four replicas. Clones share their connections and feeders.
+/// A client of the replicas. Clones share their connections, and the latest state of the log.
 ///
 /// Its methods must be called within a Tokio runtime.
 #[derive(Clone)]
 pub struct Quorum(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub trust: Trust,
-    pub connections: [Connection; REPLICA_COUNT],
-    /// The ratchet that every call names.
-    pub ratchet_id: Mutex<Option<Digest>>,
-    /// The latest incarnation of each replica that this client has seen registered.
-    pub incarnations: Mutex<IncarnationVector>,
-    /// The latest verified outcome that this client has seen, for replicas that missed it.
-    pub last_outcome: Mutex<Option<Certificate<Outcome>>>,
-    /// The release decision that this client obtained last, which justifies that round's outcome.
-    pub last_release: Mutex<Option<Confirmation>>,
-    pub feeds: Mutex<Feeds>,
-    pub query_balancer: QueryBalancer,
-}
-
-pub(crate) struct Connection {
-    link: Arc<dyn ReplicaLink>,
-    call_slots: Arc<Semaphore>,
-    /// Separate from `call_slots`, so that no vote waits for a validation query.
-    query_slots: Arc<Semaphore>,
-    pub peak_memory_bytes: Mutex<Option<u64>>,
-    /// The measurement in the replica's last verified identity.
-    pub measurement: Mutex<Option<Digest>>,
-    /// The count in the replica's last status, once there has been one.
-    pub ratchet_export_count: Mutex<Option<u64>>,
-}
-
-impl Connection {
-    /// The validation queries that the replica has yet to answer.
-    pub fn count_queries_in_flight(&self) -> usize {
-        MAX_CALLS_IN_FLIGHT - self.query_slots.available_permits()
-    }
+    pub task_id: TaskId,
+    /// Its last genesis or recovery link is the history to which the client is bound.
+    /// The lock is also held while `state` changes.
+    pub trust: Mutex<Arc<Trust>>,
+    /// The latest verified state of that history.
+    pub state: watch::Sender<Option<VerifiedState>>,
+    /// By replica index.
+    pub connections: Vec<Connection>,
+    /// Held during a decision, so that this client's commands do not compete.
+    pub decision_lock: tokio::sync::Mutex<()>,
+    pub seed_shares: Mutex<Option<SeedShares>>,
+    pub feeder_wakeups: watch::Sender<()>,
+    pub batch_cache: BatchCache,
+    pub balancer: Balancer,
 }
 
 impl Quorum {
     /// Addresses the launchers at `urls`, by replica index. It reads `tls` but connects lazily.
-    pub fn connect(
-        trust: Trust,
-        urls: &[Url; REPLICA_COUNT],
-        tls: &ClientTls,
-    ) -> Result<Self, QuorumError> {
-        Ok(Self::with_links(
-            trust,
-            HttpLink::connect_replicas(urls, tls)?,
-        ))
+    pub fn connect(trust: Trust, urls: &[Url], tls: &ClientTls) -> Result<Self, QuorumError> {
+        let links = HttpLink::connect_replicas(urls, tls)?;
+        Ok(Self::with_links(trust, links))
     }
 
-    /// Uses `links`, by replica index.
-    pub fn with_links(trust: Trust, links: [Arc<dyn ReplicaLink>; REPLICA_COUNT]) -> Self {
-        let connections = links.map(|link| Connection {
-            link,
-            call_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
-            query_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
-            peak_memory_bytes: Mutex::default(),
-            measurement: Mutex::default(),
-            ratchet_export_count: Mutex::default(),
-        });
+    /// Uses `links`, by replica index. A replica of the roster without a link is unreachable.
+    pub fn with_links(trust: Trust, links: impl IntoIterator<Item = Arc<dyn ReplicaLink>>) -> Self {
+        let mut connections = Vec::from_iter(links.into_iter().map(Connection::new));
+        let max_count = ReplicaSet::FourOfSix.replica_count().into();
+        connections.resize_with(max_count, || Connection::new(Arc::new(MissingLink)));
         Self(Arc::new(Shared {
-            trust,
+            task_id: trust.task.id(),
+            trust: Mutex::new(Arc::new(trust)),
+            state: watch::Sender::default(),
             connections,
-            ratchet_id: Mutex::default(),
-            incarnations: Mutex::default(),
-            last_outcome: Mutex::default(),
-            last_release: Mutex::default(),
-            feeds: Mutex::default(),
-            query_balancer: QueryBalancer::default(),
+            decision_lock: Default::default(),
+            seed_shares: Mutex::default(),
+            feeder_wakeups: watch::Sender::default(),
+            batch_cache: BatchCache::default(),
+            balancer: Balancer::new(max_count),
         }))
     }
 
-    /// Returns a new client of the same replicas, in the epoch of `trust`.
+    /// Returns a new client of the same replicas, which is bound to the history of `trust`.
     #[must_use]
     pub fn with_trust(&self, trust: Trust) -> Self {
-        let connections = self.0.connections.each_ref();
-        Self::with_links(
-            trust,
-            connections.map(|connection| Arc::clone(&connection.link)),
-        )
+        let connections = self.0.connections.iter();
+        let links = connections.map(|connection| Arc::clone(&connection.link));
+        Self::with_links(trust, links)
     }
 
-    /// Makes a replica that holds another ratchet than `ratchet_id` refuse every later call.
-    pub fn require_ratchet(&self, ratchet_id: Digest) {
-        *self.0.ratchet_id.lock() = Some(ratchet_id);
+    /// The size and the quorum of the latest known roster.
+    pub fn replica_set(&self) -> ReplicaSet {
+        self.0.trust.lock().task.replica_set()
     }
 
-    pub(crate) fn task(&self) -> &Task {
-        &self.0.trust.task
+    /// The number of replicas in the latest known roster.
+    pub fn replica_count(&self) -> usize {
+        self.replica_set().replica_count().into()
     }
 
-    /// Sends one request in this client's epoch, to which it first brings a replica that is in an
-    /// earlier one. A refusal is returned as an error.
-    pub(crate) async fn call_replica(
-        &self,
-        replica_index: u8,
-        request: &Request,
-    ) -> Result<Reply, ReplicaError> {
-        let chain = match self.send_request(replica_index, request).await {
-            Err(ReplicaError::Refused(Refusal::OtherEpoch(chain))) => chain,
-            result => return result,
-        };
-        let advanced = self.0.trust.advance_to(&chain);
-        if advanced.is_ok_and(|trust| trust.task.digest() != self.task().digest()) {
-            return Err(ReplicaError::LaterEpoch(chain));
-        }
-        Box::pin(self.enter_epoch(replica_index)).await?;
-        self.send_request(replica_index, request).await
+    /// The number of votes in a certificate.
+    pub fn quorum_size(&self) -> usize {
+        self.replica_set().quorum_size()
     }
 
-    fn encode_call(&self, replica_index: u8, request: &Request) -> Vec<u8> {
-        let is_swap = matches!(
-            request,
-            Request::SwapWatermark { .. } | Request::SwapLedgerMark { .. }
-        );
-        let call = Call {
-            task_digest: self.task().digest(),
-            replica_index: Some(replica_index),
-            ratchet_id: *self.0.ratchet_id.lock(),
-            incarnations: is_swap.then(|| *self.0.incarnations.lock()),
-            request: request.clone(),
-        };
-        call.to_bytes()
+    /// The number of peers from which a replica catches up.
+    pub fn peer_count(&self) -> usize {
+        count_required_peers(self.replica_set())
     }
 
-    /// Once sent, the request runs to its end even if this future is dropped. So the slowest
-    /// replica still receives each decision, and its connection is reused instead of closed.
-    /// Only a validation query ends with this future, since nobody else needs its work.
+    /// Estimates the time in which a quorum of the replicas answer a request that waits for no batch.
+    pub fn estimate_round_trip(&self) -> Duration {
+        let get_round_trip = |index| self.lock_observations(index).round_trip;
+        let mut round_trips = Vec::from_iter(self.list_replicas().map(get_round_trip));
+        round_trips.sort();
+        round_trips[round_trips.len() / 2]
+    }
+
+    pub(crate) fn list_replicas(&self) -> Range<u8> {
+        0..self.replica_set().replica_count()
+    }
+
+    pub(crate) fn lock_observations(&self, replica_index: u8) -> MutexGuard<'_, Observations> {
+        let connection = &self.0.connections[usize::from(replica_index)];
+        connection.observed.lock()
+    }
+
+    /// Sends one request, whichever state the replica holds.
     pub(crate) async fn send_request(
         &self,
         replica_index: u8,
-        request: &Request,
+        request: Request,
     ) -> Result<Reply, ReplicaError> {
-        let connection = &self.0.connections[usize::from(replica_index)];
-        let timeout_error = |_| LinkError(format!("no reply within {CALL_TIMEOUT:?}"));
-        let is_query = matches!(request, Request::ValidateUpload(_));
-        let slots = if is_query {
-            &connection.query_slots
-        } else {
-            &connection.call_slots
-        };
-        let slot = timeout(CALL_TIMEOUT, Arc::clone(slots).acquire_owned());
-        let slot = slot.await.map_err(timeout_error)?;
-        let (link, frame) = (
-            Arc::clone(&connection.link),
-            self.encode_call(replica_index, request).into(),
-        );
-        let call = async move {
-            let _slot = slot;
-            timeout(CALL_TIMEOUT, link.send_request(frame)).await
-        };
-        let reply = if is_query {
-            call.await
-        } else {
-            (tokio::spawn(call).await).map_err(|error| LinkError(error.to_string()))?
-        };
-        let reply = reply.map_err(timeout_error)??;
-        if reply.peak_memory_bytes.is_some() {
-            *connection.peak_memory_bytes.lock() = reply.peak_memory_bytes;
+        let connection = (self.0.connections.get(usize::from(replica_index)))
+            .ok_or_else(|| LinkError(MISSING_LINK_MESSAGE.into()))?;
+        let frame = Call {
+            deployment_id: self.0.task_id.0,
+            replica_index: Some(replica_index),
+            request,
         }
-        match decode_reply(&reply.frame)? {
-            Reply::Refused(refusal) => Err(refusal.into()),
-            reply => Ok(reply),
-        }
+        .to_bytes();
+        connection.send_call(frame.into()).await
+    }
+
+    /// Like [`Self::send_request`], for a request of the decision log.
+    pub(crate) async fn send_log_request(
+        &self,
+        replica_index: u8,
+        request: onesum_log::Request,
+    ) -> Result<onesum_log::Reply, ReplicaError> {
+        let reply = self.send_request(replica_index, Request::Log(request));
+        Ok(to_log_response(reply.await?)?.0?)
     }
 }
 
-fn decode_reply(frame: &[u8]) -> Result<Reply, ReplicaError> {
-    Reply::from_bytes(frame).map_err(|error| match error {
-        DecodeError::UnsupportedVersion { version, .. } if version < Reply::VERSION => {
-            ReplicaError::from_invalid("it runs an earlier release; install this one on its host, with the files that `onesum migrate` names")
-        }
-        error => ReplicaError::from_invalid(error),
-    })
+pub(crate) fn to_log_response(reply: Reply) -> Result<onesum_log::Response, ReplicaError> {
+    match reply {
+        Reply::Log(response) => Ok(response),
+        _ => Err(ReplicaError::from_unexpected_reply()),
+    }
 }
 
-/// Lists the replica indexes.
-pub(crate) fn list_replicas() -> impl Iterator<Item = u8> {
-    0..REPLICA_COUNT as u8
-}
+const MISSING_LINK_MESSAGE: &str = "enclave_urls has no entry for the replica";
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+struct MissingLink;
 
-    #[test]
-    fn a_reply_of_an_earlier_release_names_the_upgrade() {
-        let frame = [&Reply::MAGIC[..], &[Reply::VERSION - 1]].concat();
-        let message = decode_reply(&frame).unwrap_err().to_string();
-        assert!(message.contains("`onesum migrate`"), "{message}");
+#[async_trait::async_trait]
+impl ReplicaLink for MissingLink {
+    async fn send_request(&self, _: bytes::Bytes) -> Result<crate::LinkReply, LinkError> {
+        Err(LinkError(MISSING_LINK_MESSAGE.into()))
     }
 }

@@ -4,29 +4,26 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{
-    LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Subject, Watermark,
+    LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Watermark,
 };
-use onesum_protocol::{
-    Certificate, Digest, EnclaveIdentity, Outcome, QUORUM_SIZE, RoundNumber, Signed,
-    generate_secret,
-};
+use onesum_protocol::{Digest, RoundNumber, Signed, generate_secret};
 use tokio::time::{Instant, timeout};
 
-use crate::gather::require_replica;
-use crate::quorum::list_replicas;
+use crate::gather::{gather_replies, require_replica};
+use crate::state::MAX_ATTEMPT_COUNT;
 use crate::{LinkError, Quorum, QuorumError, ReplicaError};
 
-/// Bounds a probe, which unlike every other call waits for all four replicas.
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds a probe, which unlike most calls waits for every replica.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What a voting replica reports about itself.
+/// What a member that has caught up reports about itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaState {
-    /// The id of its ratchet.
-    pub ratchet_id: Digest,
+    /// The log's epoch, in which the replica answered.
+    pub epoch: u64,
     /// The first round whose outcome it does not hold.
     pub next_round: RoundNumber,
-    /// Whether it holds a lock in that round's release decision.
+    /// Whether it holds that round's release decision.
     pub holds_release: bool,
     /// Its watermarks of unfinished rounds, whose signatures the caller must verify.
     pub watermarks: Vec<Signed<Watermark>>,
@@ -34,191 +31,162 @@ pub struct ReplicaState {
     pub ledger_mark: Option<Signed<LedgerMark>>,
     /// The enclave process's peak resident memory, if its host reports it.
     pub peak_memory_bytes: Option<u64>,
-    /// How often it has given the ratchet to a replica that started empty.
-    pub ratchet_export_count: u64,
     /// Identifies its last start without evidence against a reverted disk, until that is confirmed.
     pub unconfirmed_start: Option<Digest>,
+    /// Whether it has joined, and may still lack the seeds of an unfinished round. It votes meanwhile.
+    pub needs_repair: bool,
 }
 
 impl Quorum {
-    /// Returns the latest outcome that three replicas, or this client, know of.
-    pub async fn fetch_last_outcome(&self) -> Result<Option<Certificate<Outcome>>, QuorumError> {
-        self.fetch_quorum_status().await?;
-        Ok(self.get_last_outcome())
-    }
-
-    /// Reports on all four replicas, within two seconds. It also catches up those that restarted or
-    /// fell behind, and resumes feeding them, so call it periodically. `Ok` means that one can vote.
+    /// Reports on every replica, and waits two seconds for a silent one. It also gives each the latest state, lets an empty
+    /// one join, and catches up one that restarted, so call it periodically.
     pub async fn probe_replicas(&self) -> Vec<Result<ReplicaState, ReplicaError>> {
-        let statuses = join_all(list_replicas().map(|index| self.probe_replica(index))).await;
-        let describe_replica = |index: usize| {
-            let status = statuses[index].clone()?;
-            self.require_current(&status)?;
-            Ok(self.describe_state(status))
+        let probe_replica = |index| async move {
+            let probe = timeout(PROBE_TIMEOUT, self.probe_replica(index)).await;
+            probe.unwrap_or_else(|_| {
+                Err(LinkError(format!("not ready within {PROBE_TIMEOUT:?}")).into())
+            })
         };
-        (0..statuses.len()).map(describe_replica).collect()
+        let results = join_all(self.list_replicas().map(probe_replica)).await;
+        // A join during the probe has made the earlier replies those of another epoch.
+        let update_result = |(index, result): (u8, Result<ReplicaState, _>)| async move {
+            let result = match result {
+                Ok(state) if Some(state.epoch) != self.get_epoch() => {
+                    (timeout(PROBE_TIMEOUT, self.fetch_replica_state(index)).await)
+                        .unwrap_or_else(|_| Err(ReplicaError::from_timeout(PROBE_TIMEOUT)))
+                }
+                result => result,
+            };
+            self.lock_observations(index).is_working = Some(result.is_ok());
+            result
+        };
+        let results = join_all((0..).zip(results).map(update_result)).await;
+        self.wake_feeder();
+        results
     }
 
-    /// Returns the fresh states of the first `required_count` voters that answer, by replica index.
+    /// Returns the fresh states of the first `required_count` members that answer, by replica index.
+    /// All are of the latest known epoch.
     pub async fn fetch_replica_states(
         &self,
         required_count: usize,
     ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
-        let fetch_status = |index| self.fetch_current_status(index);
-        let statuses = self
-            .gather_current_statuses(required_count, fetch_status)
-            .await?;
-        let describe_status = |(index, status)| (index, self.describe_state(status));
-        Ok(statuses.into_iter().map(describe_status).collect())
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let fetch_state = |index| self.fetch_replica_state(index);
+            let states = gather_replies(self.list_replicas(), required_count, fetch_state).await?;
+            let epoch = self.get_epoch();
+            if states.iter().all(|(_, state)| Some(state.epoch) == epoch) {
+                return Ok(states);
+            }
+        }
+        Err(QuorumError::Contended)
     }
 
-    /// Returns the fresh state of one voter.
+    /// Returns the fresh state of one member, which first catches up if necessary.
     pub async fn fetch_replica_state(
         &self,
         replica_index: u8,
     ) -> Result<ReplicaState, ReplicaError> {
-        Ok(self.describe_state(self.fetch_current_status(replica_index).await?))
-    }
-
-    fn describe_state(&self, status: Status) -> ReplicaState {
-        let connection = &self.0.connections[usize::from(status.replica_index)];
-        ReplicaState {
-            ratchet_id: status.ratchet_id,
-            ratchet_export_count: status.ratchet_export_count,
-            unconfirmed_start: status.unconfirmed_start,
-            next_round: status.next_round(),
-            holds_release: status.holds_lock(Subject::Release),
-            watermarks: status.watermarks,
-            ledger_mark: status.ledger_mark,
-            peak_memory_bytes: *connection.peak_memory_bytes.lock(),
+        let challenge = Digest(*generate_secret());
+        let mut reply = self.fetch_member_status(replica_index, challenge).await?;
+        if reply.status.statement.role != Role::Voter {
+            self.catch_up(replica_index, reply.boot_nonce, |_| true)
+                .await?;
+            reply = self.fetch_member_status(replica_index, challenge).await?;
         }
+        let mut status = reply.status.statement;
+        let (Role::Voter, Some(position)) = (status.role, status.position) else {
+            return Err(Refusal::NotCaughtUp.into());
+        };
+        let task = (status.tasks.remove(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
+        Ok(ReplicaState {
+            epoch: position.epoch.number,
+            next_round: task.next_round,
+            holds_release: task.has_release,
+            watermarks: task.watermarks,
+            ledger_mark: status.ledger_mark,
+            peak_memory_bytes: self.lock_observations(replica_index).peak_memory_bytes,
+            unconfirmed_start: task.unconfirmed_start,
+            needs_repair: status.needs_repair,
+        })
     }
 
-    /// Fetches the fresh statuses of three voters, each with its replica index.
-    pub(crate) async fn fetch_quorum_status(&self) -> Result<Vec<(u8, Status)>, QuorumError> {
-        self.gather_current_statuses(QUORUM_SIZE, |index| self.fetch_current_status(index))
-            .await
+    /// Returns a status that a member signed for `challenge`, in the latest state that was known when
+    /// it was requested, or in a later one. A replica that holds another state first exchanges it.
+    pub(crate) async fn fetch_member_status(
+        &self,
+        replica_index: u8,
+        challenge: Digest,
+    ) -> Result<StatusReply, ReplicaError> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let earlier = self.load_state_for(replica_index).await?;
+            let reply = self.fetch_status(replica_index, challenge).await?;
+            let status = &reply.status.statement;
+            let held_digest = status.position.map(|position| position.state_digest);
+            let mut states = self.get_state().into_iter().chain([earlier]);
+            let Some(state) = states.find(|state| Some(state.digest()) == held_digest) else {
+                self.adopt_latest_state(replica_index).await?;
+                continue;
+            };
+            if Status::verify(&reply.status, state.state(), challenge).is_none() {
+                return Err(match status.role {
+                    Role::Replaced => ReplicaError::Replaced,
+                    _ => ReplicaError::NotMember,
+                });
+            }
+            let task_id = self.0.task_id;
+            let expected = (state.state().tasks.get(&task_id))
+                .map(|task| (task.next_round, task.release.is_some()));
+            let reported =
+                (status.tasks.get(&task_id)).map(|task| (task.next_round, task.has_release));
+            if reported != expected {
+                return Err(ReplicaError::from_invalid(
+                    "its status contradicts its state",
+                ));
+            }
+            let mut observed = self.lock_observations(replica_index);
+            (observed.adopted_digest, observed.needs_repair) = (held_digest, status.needs_repair);
+            return Ok(reply);
+        }
+        Err(ReplicaError::from_invalid("its state keeps changing"))
     }
 
+    /// Returns a status that an attested process signed for `challenge`, in any role.
     pub(crate) async fn fetch_status(
         &self,
         replica_index: u8,
         challenge: Digest,
     ) -> Result<StatusReply, ReplicaError> {
-        let request = Request::GetStatus {
-            challenge,
-            recipient: None,
-        };
-        self.call_for_status(replica_index, &request, challenge)
-            .await
-    }
-
-    /// Sends `request`, and verifies the identity and the status for `challenge` in the reply.
-    pub(crate) async fn call_for_status(
-        &self,
-        replica_index: u8,
-        request: &Request,
-        challenge: Digest,
-    ) -> Result<StatusReply, ReplicaError> {
-        let Reply::Status(reply) = self.call_replica(replica_index, request).await? else {
+        let sent_at = Instant::now();
+        let request = Request::GetStatus { challenge };
+        let Reply::Status(reply) = self.send_request(replica_index, request).await? else {
             return Err(ReplicaError::from_unexpected_reply());
         };
-        self.verify_identity(&reply.identity, replica_index)?;
-        if let Some(signed) = &reply.status {
-            let status = Status::verify(signed, self.task(), challenge).ok_or_else(|| {
-                ReplicaError::from_invalid("its status is stale or not authentic")
-            })?;
-            require_replica(status.replica_index, replica_index)?;
-            if let Some(outcome) = &status.last_outcome {
-                self.remember_outcome(outcome);
-            }
-            self.observe_registry(&status.registry);
-            self.log_ratchet_exports(status);
-        }
-        if let Some(participant) = &reply.participant
-            && let Some(outcome) = &participant.statement.previous_outcome
-        {
-            self.observe_outcome(outcome);
+        require_replica(reply.status.statement.replica_index, replica_index)?;
+        let trust = self.0.trust.lock().clone();
+        let platform_keys =
+            (trust.task.roster()).map_or(&trust.platform_keys, |roster| &roster.platform_keys);
+        (platform_keys.get(usize::from(replica_index)))
+            .and_then(|&platform_key| reply.verify(platform_key, challenge))
+            .ok_or_else(|| ReplicaError::from_invalid("its status is stale or not authentic"))?;
+
+        let mut observed = self.lock_observations(replica_index);
+        observed.round_trip = sent_at.elapsed();
+        let process = Some((reply.boot_nonce, reply.attestation.statement));
+        if std::mem::replace(&mut observed.process, process) != process {
+            observed.progress.clear();
+            observed.withheld_key_at = None;
         }
         Ok(*reply)
     }
 
-    pub(crate) fn verify_identity(
-        &self,
-        identity: &Signed<EnclaveIdentity>,
-        replica_index: u8,
-    ) -> Result<(), ReplicaError> {
-        require_replica(identity.statement.replica_index, replica_index)?;
-        let identity = (identity.verify_identity(&self.0.trust, replica_index))
-            .map_err(ReplicaError::from_invalid)?;
-        let connection = &self.0.connections[usize::from(replica_index)];
-        *connection.measurement.lock() = Some(identity.measurement);
-        Ok(())
-    }
-
-    /// Whether the replica of `identity` last attested another binary to this client.
-    pub fn has_other_binary(&self, identity: &EnclaveIdentity) -> bool {
-        (self.0.connections.get(usize::from(identity.replica_index)))
-            .and_then(|connection| *connection.measurement.lock())
-            .is_some_and(|measurement| measurement != identity.measurement)
-    }
-
-    /// The holder of a platform secret can ask for the ratchet, and this count reveals it. Exports
-    /// before this client's first status may have been logged already; the launcher logs each one.
-    fn log_ratchet_exports(&self, status: &Status) {
-        let (replica_index, export_count) = (status.replica_index, status.ratchet_export_count);
-        let last_count = &self.0.connections[usize::from(replica_index)].ratchet_export_count;
-        let last_count = last_count.lock().replace(export_count);
-        if last_count.is_some_and(|last_count| export_count > last_count) {
-            tracing::warn!(
-                replica_index,
-                export_count,
-                "a replica has exported the ratchet; this is expected only after another started empty"
-            );
-        }
-    }
-
-    async fn probe_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
-        let probe = timeout(PROBE_TIMEOUT, self.update_replica(replica_index)).await;
-        let status =
-            probe.map_err(|_| LinkError(format!("not ready within {PROBE_TIMEOUT:?}")))??;
-        self.resume_feeding(replica_index);
-        Ok(status)
-    }
-
-    /// Brings a replica up to the latest known outcome, and returns its status.
-    async fn update_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
-        let sent_at = Instant::now();
-        let status = self.fetch_current_status(replica_index).await?;
-        (self.0.query_balancer).record_round_trip(replica_index, sent_at.elapsed());
-        if !(self.send_last_outcome(replica_index, status.next_round())).await? {
-            return Ok(status);
-        }
-        self.fetch_current_status(replica_index).await
-    }
-
-    /// Fetches the status of a voter, catching the replica up first if necessary.
-    pub(crate) async fn fetch_current_status(
-        &self,
-        replica_index: u8,
-    ) -> Result<Status, ReplicaError> {
-        let challenge = Digest(*generate_secret());
-        let mut reply = self.fetch_status(replica_index, challenge).await?;
-        if reply.role != Role::Voter {
-            self.catch_up(replica_index).await?;
-            reply = self.fetch_status(replica_index, challenge).await?;
-        }
-        let status = match reply.status {
-            Some(signed) if reply.role == Role::Voter => signed.statement,
-            Some(signed) if !signed.statement.registry.is_admitted => {
-                return Err(ReplicaError::NotAdmitted);
+    async fn probe_replica(&self, replica_index: u8) -> Result<ReplicaState, ReplicaError> {
+        match self.fetch_replica_state(replica_index).await {
+            Err(ReplicaError::NotMember) => {
+                self.join_replica(replica_index).await?;
+                self.fetch_replica_state(replica_index).await
             }
-            Some(signed) if signed.statement.registry.is_replaced(replica_index) => {
-                return Err(ReplicaError::Replaced);
-            }
-            _ => return Err(Refusal::NotRegistered.into()),
-        };
-        self.require_current(&status)?;
-        Ok(status)
+            result => result,
+        }
     }
 }

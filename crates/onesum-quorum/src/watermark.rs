@@ -1,24 +1,42 @@
 //! Reads and advances one replica's watermark of a round, or its ledger mark.
 
-use onesum_enclave::message::{LedgerMark, Reply, Request, Watermark};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use onesum_enclave::message::{EpochId, LedgerMark, Refusal, Reply, Request, Watermark};
+use onesum_log::VerifiedState;
 use onesum_protocol::Signed;
 
 use crate::{Quorum, ReplicaError};
 
+/// What a member holds after a swap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SwapReply<T> {
+    /// The log's epoch, in which the member answered. Only replies of one epoch make a quorum: a
+    /// process that joins inherits what its peers held when they entered its epoch.
+    pub epoch: u64,
+    /// The caller must verify its signature.
+    pub held: Option<Signed<T>>,
+}
+
 impl Quorum {
-    /// Stores `new` durably at one replica if the replica holds `expected` for that round. Returns
-    /// what the replica holds afterwards, whose signature the caller must verify.
+    /// Stores `new` durably at one replica if the replica holds `expected` for that round.
     pub async fn swap_watermark(
         &self,
         replica_index: u8,
         expected: Option<Watermark>,
         new: Signed<Watermark>,
-    ) -> Result<Option<Signed<Watermark>>, ReplicaError> {
+    ) -> Result<SwapReply<Watermark>, ReplicaError> {
         let round = new.statement.round;
-        let request = Request::SwapWatermark { expected, new };
-        match self.call_current_voter(replica_index, &request).await? {
-            Reply::Watermark(held) if held.iter().all(|held| held.statement.round == round) => {
-                Ok(held)
+        let build_request = |epoch| Request::SwapWatermark {
+            epoch,
+            expected,
+            new: new.clone(),
+        };
+        match self.send_swap(replica_index, build_request).await? {
+            (epoch, Reply::Watermark(held))
+                if held.iter().all(|held| held.statement.round == round) =>
+            {
+                Ok(SwapReply { epoch, held })
             }
             _ => Err(ReplicaError::from_unexpected_reply()),
         }
@@ -30,11 +48,36 @@ impl Quorum {
         replica_index: u8,
         expected: Option<LedgerMark>,
         new: Signed<LedgerMark>,
-    ) -> Result<Option<Signed<LedgerMark>>, ReplicaError> {
-        let request = Request::SwapLedgerMark { expected, new };
-        match self.call_current_voter(replica_index, &request).await? {
-            Reply::LedgerMark(held) => Ok(held),
+    ) -> Result<SwapReply<LedgerMark>, ReplicaError> {
+        let build_request = |epoch| Request::SwapLedgerMark {
+            epoch,
+            expected: expected.clone(),
+            new: new.clone(),
+        };
+        match self.send_swap(replica_index, build_request).await? {
+            (epoch, Reply::LedgerMark(held)) => Ok(SwapReply { epoch, held }),
             _ => Err(ReplicaError::from_unexpected_reply()),
         }
+    }
+
+    /// Sends a swap in the latest known epoch, and returns that epoch's number with the reply.
+    async fn send_swap(
+        &self,
+        replica_index: u8,
+        build_request: impl Fn(EpochId) -> Request,
+    ) -> Result<(u64, Reply), ReplicaError> {
+        let sent_epoch = AtomicU64::default();
+        let build_request = |state: &VerifiedState| {
+            sent_epoch.store(state.state().epoch, Ordering::Relaxed);
+            build_request(EpochId::from_state(state.state()))
+        };
+        let reply = match self.call_member(replica_index, &build_request).await {
+            Err(ReplicaError::Refused(Refusal::NotCaughtUp)) => {
+                self.fetch_replica_state(replica_index).await?;
+                self.call_member(replica_index, &build_request).await?
+            }
+            result => result?,
+        };
+        Ok((sent_epoch.into_inner(), reply))
     }
 }

@@ -1,45 +1,117 @@
-//! Entries, outcomes and epochs for tests of the enclave, which never sees an update or a sum.
+//! Uploads, batches and outcomes for tests of the replicas.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use onesum_crypto::{Commitment, Header};
-use onesum_protocol::testing::{Fixture, derive_seed, prepare_dropout};
+use async_trait::async_trait;
+use bytes::Bytes;
+use onesum_crypto::MaskedSum;
+use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Digest, Encapsulation, Entry, Epoch, MemberList, Outcome, Release, Round, RoundChallenge,
-    RoundNumber, RoundSecretKey, SignedEpoch, SumBinding, ValidationQuery, Verdict,
+    Digest, Entry, MemberList, Outcome, Release, Round, RoundNumber, SumBinding, UploadPrefix,
+    Verdict,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use crate::SharedMembers;
+use crate::{BatchSource, RoundMembers, SharedMembers, SourceError, StoredBatch};
 
-/// Builds a valid entry for each of the fixture's `devices`, without a body.
-pub fn build_entries(fixture: &Fixture, round: &Round, devices: Range<u64>) -> Vec<Entry> {
-    let commitment = Commitment::default().to_bytes();
-    let build_entry = |device_index| {
-        let device = fixture.derive_device(device_index);
-        let ephemeral_key = RoundSecretKey::derive(&derive_seed("encapsulation", device_index));
-        let encapsulation = Encapsulation(ephemeral_key.public_key());
-        Entry::sign(round, &device, encapsulation, commitment, Digest::default())
-    };
-    devices.map(build_entry).collect()
+/// An aggregator's storage of batches and repairs, in memory.
+#[derive(Default)]
+pub struct MemoryBatches {
+    rounds: Mutex<BTreeMap<RoundNumber, (SharedMembers, Vec<StoredBatch>)>>,
+    /// The stored repairs, by id.
+    pub repairs: Mutex<BTreeMap<Digest, Bytes>>,
 }
 
-/// Builds a query with a valid tag for one of the fixture's devices, without preparing its body.
-pub fn build_query(
+impl MemoryBatches {
+    /// Appends `batch` to the members of `round`.
+    ///
+    /// # Panics
+    /// If one of its devices is a member already.
+    pub fn push_batch(&self, round: RoundNumber, batch: StoredBatch) {
+        let mut rounds = self.rounds.lock();
+        let (members, batches) = rounds.entry(round).or_default();
+        for entry in batch.list_entries() {
+            (members.write().push(*entry)).expect("the devices are distinct");
+        }
+        batches.push(batch);
+    }
+
+    /// Returns the members of `round`, which grow with each batch.
+    pub fn get_members(&self, round: RoundNumber) -> SharedMembers {
+        Arc::clone(&self.rounds.lock().entry(round).or_default().0)
+    }
+
+    /// Returns the batches of `round`.
+    pub fn list_batches(&self, round: RoundNumber) -> Vec<StoredBatch> {
+        self.rounds.lock().entry(round).or_default().1.clone()
+    }
+}
+
+#[async_trait]
+impl BatchSource for MemoryBatches {
+    async fn list_rounds(&self) -> Result<Vec<RoundMembers>, SourceError> {
+        let to_members = |(&round, (members, _)): (_, &(SharedMembers, _))| RoundMembers {
+            round,
+            members: Arc::clone(members),
+        };
+        Ok(self.rounds.lock().iter().map(to_members).collect())
+    }
+
+    async fn load_batches(
+        &self,
+        round: RoundNumber,
+        members: Range<u32>,
+    ) -> Result<(u32, Vec<StoredBatch>), SourceError> {
+        let (mut first_index, mut end, mut selected) = (0, 0, Vec::new());
+        for batch in &self.rounds.lock().entry(round).or_default().1 {
+            let start = end;
+            end += batch.count_members();
+            if end <= members.start {
+                first_index = end;
+            } else if start < members.end {
+                selected.push(batch.clone());
+            }
+        }
+        Ok((first_index, selected))
+    }
+
+    async fn load_repair(&self, _: RoundNumber, id: Digest) -> Result<Option<Bytes>, SourceError> {
+        Ok(self.repairs.lock().get(&id).cloned())
+    }
+
+    async fn store_repair(
+        &self,
+        _: RoundNumber,
+        id: Digest,
+        repair: Bytes,
+    ) -> Result<(), SourceError> {
+        self.repairs.lock().insert(id, repair);
+        Ok(())
+    }
+}
+
+/// Prepares a valid upload of zeros for each of the fixture's `devices`, and drops its body.
+pub fn build_prefixes(fixture: &Fixture, round: &Round, devices: Range<u64>) -> Vec<UploadPrefix> {
+    let zeros = vec![0; round.task().layout().dimension()];
+    (devices.map(|device_index| {
+        fixture.parse_prefix(round, &fixture.prepare(round, device_index, &zeros))
+    }))
+    .collect()
+}
+
+/// Makes `devices` members that submit zeros, with certificates that the fixture's keys sign instead
+/// of the replicas. Returns the sum of their bodies.
+pub fn add_members(
     fixture: &Fixture,
     round: &Round,
-    challenge: &RoundChallenge,
-    device_index: u64,
-) -> ValidationQuery {
-    let (device, randomness) = (
-        fixture.derive_device(device_index),
-        derive_seed("randomness", device_index),
-    );
-    let (entry, header) =
-        prepare_dropout(round, &device, &randomness).expect("the round's key is strong");
-    let entry = round.validate_entry(&entry).expect("the entry is valid");
-    challenge.build_query(&entry, &Header::from_bytes(&header))
+    devices: Range<u64>,
+    source: &MemoryBatches,
+) -> MaskedSum {
+    let (batches, masked_sum) = fixture.certify_cheap_batches(round, devices);
+    (batches.into_iter()).for_each(|batch| source.push_batch(round.number(), batch.into()));
+    masked_sum
 }
 
 /// Puts the entries of distinct devices into a list.
@@ -51,37 +123,21 @@ pub fn share_members(entries: &[Entry]) -> SharedMembers {
     Arc::new(RwLock::new(list))
 }
 
-/// Builds the outcome that publishes `release`, with zero for the digests of its list and sum.
+/// Builds the outcome that publishes `release`, with zero for the digests of its list and result.
 pub fn build_outcome(release: &Release, previous_digest: Digest) -> Outcome {
-    let binding = SumBinding::V2 {
-        key_digest: release.key_digest,
-        masked_sum_digest: release.masked_sum_digest,
-    };
     Outcome {
-        version: release.version,
+        version: onesum_protocol::Version::V3,
         descriptor: release.descriptor,
         previous_digest,
         members: release.members,
         list_digest: Digest::default(),
         model_digest: release.model_digest,
         verdict: Verdict::Published {
-            commitment_sum: release.commitment_sum,
-            binding,
+            binding: SumBinding::V3 {
+                row_sums_digest: release.row_sums_digest,
+                rows_digest: Digest::default(),
+            },
             sum_digest: Digest::default(),
         },
     }
-}
-
-/// Like [`Fixture::recover`] without an outcome, for an epoch without replica `absent_index`.
-pub fn recover_without(fixture: &Fixture, first_round: RoundNumber, absent_index: u8) -> Fixture {
-    let mut recovered = fixture.recover(None, first_round);
-    let mut chain = recovered.trust.task.to_chain();
-    let last = chain.0.last_mut().expect("a recovery adds an epoch");
-    let epoch = Epoch {
-        absent_replica: Some(absent_index),
-        ..last.epoch.clone()
-    };
-    *last = SignedEpoch::sign(epoch, [&fixture.owner_keys[0], &fixture.owner_keys[1]]);
-    recovered.trust = (fixture.trust.with_epochs(&chain)).expect("the owners signed the chain");
-    recovered
 }

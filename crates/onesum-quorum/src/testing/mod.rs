@@ -1,9 +1,12 @@
-//! Four in-process replicas with faults, and inputs for them.
+//! In-process replicas with faults, and inputs for them.
 
-mod generation;
+mod deployment;
+mod faults;
 mod inputs;
+mod platform;
 mod replicas;
 
-pub use generation::generate_ratchet;
-pub use inputs::{build_entries, build_outcome, build_query, recover_without, share_members};
-pub use replicas::{DiskSnapshot, TestReplica, TestReplicas};
+pub use deployment::TestReplicas;
+pub use faults::ReplicaFault;
+pub use inputs::{MemoryBatches, add_members, build_outcome, build_prefixes, share_members};
+pub use replicas::{DiskSnapshot, TestReplica};

@@ -1,0 +1,205 @@
+//! Limits the batches that one client certifies at once, and ranks the replicas for each.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
+
+use crate::Quorum;
+
+/// Further batches wait here in order, not at a replica, where they would be hedged or time out.
+/// Even batches of one upload then allow 256 uploads a second at a round trip of 125 ms.
+const MAX_ACTIVE_BATCHES: usize = 32;
+
+/// With this many, each replica has its next batch while it works on one.
+const MIN_ACTIVE_BATCHES: usize = 4;
+
+/// A reply that takes longer, besides the round trip, has queued at its replica. Each such reply lowers
+/// the limit of active batches, since every other client's batches must pass that queue too.
+const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(400);
+
+/// A batch that has waited this long for a slot is late. Late batches alternate with the others, so
+/// that a backlog does not make every upload late that becomes complete behind it.
+const MAX_SLOT_WAIT: Duration = Duration::from_millis(2_500);
+
+/// The cost of an upload to a verifier, if it is 1 to a replica that checks only seeds.
+const VERIFIER_COST: usize = 3;
+
+/// How long after a failure a replica is asked only if the others fail too.
+pub(crate) const FAILURE_COOLDOWN: Duration = Duration::from_secs(1);
+
+/// The same after a hedge has overtaken the replica. Asking it again may delay another batch.
+pub(crate) const OVERTAKEN_COOLDOWN: Duration = Duration::from_secs(5);
+
+/// The same after a false reply. Each further one would cost its batch another round trip.
+const FALSE_REPLY_COOLDOWN: Duration = Duration::from_secs(30);
+
+/// What the batches of one client share.
+pub(crate) struct Balancer {
+    active_slots: Semaphore,
+    slot_queue: tokio::sync::Mutex<()>,
+    late_slot_queue: tokio::sync::Mutex<()>,
+    waiting_count: AtomicUsize,
+    state: Mutex<BalancerState>,
+}
+
+struct BalancerState {
+    active_limit: usize,
+    /// A moving average of the verifiers' replies, with their round trips.
+    verifier_latency: Duration,
+    /// Rotates the choice among equally busy replicas.
+    batch_count: usize,
+    /// By replica index.
+    replicas: Vec<ReplicaLoad>,
+}
+
+#[derive(Clone, Default)]
+struct ReplicaLoad {
+    /// Of the calls in flight.
+    cost: usize,
+    cooldown_end: Option<Instant>,
+    false_reply_at: Option<Instant>,
+    false_reply_count: u64,
+}
+
+/// Orders the replicas: a lesser one is asked first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// It is idle because it is avoided, so its load must not decide.
+    has_lied: bool,
+    is_failing: bool,
+    /// Whether the replica lacks an envelope of the batch, which a repair must first supply.
+    needs_repair: bool,
+    cost: usize,
+    rotated_index: usize,
+}
+
+/// Runs a function when it is dropped.
+struct Guard<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for Guard<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+impl Balancer {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            active_slots: Semaphore::new(MAX_ACTIVE_BATCHES),
+            slot_queue: Default::default(),
+            late_slot_queue: Default::default(),
+            waiting_count: AtomicUsize::default(),
+            state: Mutex::new(BalancerState {
+                active_limit: MAX_ACTIVE_BATCHES,
+                verifier_latency: Duration::ZERO,
+                batch_count: 0,
+                replicas: vec![ReplicaLoad::default(); replica_count],
+            }),
+        }
+    }
+
+    /// Waits until a batch may start. Returns its slots, and its number for [`Quorum::rank_replica`].
+    pub async fn start_batch(&self) -> (Option<SemaphorePermit<'_>>, usize) {
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        let _guard = Guard(|| _ = self.waiting_count.fetch_sub(1, Ordering::Relaxed));
+        let slots = match timeout(MAX_SLOT_WAIT, self.wait_in_queue(&self.slot_queue)).await {
+            Ok(slots) => slots,
+            Err(_) => self.wait_in_queue(&self.late_slot_queue).await,
+        };
+        let mut state = self.state.lock();
+        state.batch_count = state.batch_count.wrapping_add(1);
+        (slots, state.batch_count)
+    }
+
+    /// Adds a call to the replica's load, until the result is dropped.
+    pub fn add_load(
+        &self,
+        replica_index: u8,
+        upload_count: usize,
+        is_verifier: bool,
+    ) -> impl Send + use<'_> {
+        let index = usize::from(replica_index);
+        let cost = upload_count * if is_verifier { VERIFIER_COST } else { 1 };
+        self.state.lock().replicas[index].cost += cost;
+        Guard(move || self.state.lock().replicas[index].cost -= cost)
+    }
+
+    /// Takes the `latency` of a verifier's reply, which includes `round_trip`.
+    pub fn record_latency(&self, latency: Duration, round_trip: Duration) {
+        let mut state = self.state.lock();
+        state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
+        if latency > round_trip + MAX_UNQUEUED_LATENCY {
+            state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);
+        } else if latency <= round_trip + MAX_UNQUEUED_LATENCY / 2 {
+            state.active_limit = (state.active_limit + 1).min(MAX_ACTIVE_BATCHES);
+        }
+    }
+
+    pub fn get_verifier_latency(&self) -> Duration {
+        self.state.lock().verifier_latency
+    }
+
+    pub fn start_cooldown(&self, replica_index: u8, cooldown: Duration) {
+        let end = &mut self.state.lock().replicas[usize::from(replica_index)].cooldown_end;
+        *end = (*end).max(Some(Instant::now() + cooldown));
+    }
+
+    async fn wait_in_queue(&self, queue: &tokio::sync::Mutex<()>) -> Option<SemaphorePermit<'_>> {
+        // The first in line decides, on the latest reply.
+        let _turn = queue.lock().await;
+        let slot_count = MAX_ACTIVE_BATCHES.div_ceil(self.state.lock().active_limit);
+        self.active_slots.acquire_many(slot_count as u32).await.ok()
+    }
+}
+
+impl Quorum {
+    /// Counts the calls of [`Self::certify_batch`] that wait for a slot. While there is one, a caller
+    /// gains nothing by starting another batch before it is full.
+    pub fn count_waiting_batches(&self) -> usize {
+        self.0.balancer.waiting_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts the replica's replies that this client, or the other replicas, have contradicted.
+    pub fn count_false_replies(&self, replica_index: u8) -> u64 {
+        let state = self.0.balancer.state.lock();
+        (state.replicas.get(usize::from(replica_index))).map_or(0, |load| load.false_reply_count)
+    }
+
+    /// Sends later batches to other replicas first.
+    pub(crate) fn record_false_reply(&self, replica_index: u8, content: &str) {
+        let load = &mut self.0.balancer.state.lock().replicas[usize::from(replica_index)];
+        if !load.has_lied() {
+            tracing::warn!(replica_index, content, "a replica's reply was contradicted");
+        }
+        load.false_reply_at = Some(Instant::now());
+        load.false_reply_count += 1;
+    }
+
+    pub(crate) fn rank_replica(
+        &self,
+        replica_index: u8,
+        batch_number: usize,
+        needs_repair: bool,
+    ) -> Rank {
+        let is_down = self.lock_observations(replica_index).is_working == Some(false);
+        let replica_count = self.replica_count();
+        let load = &self.0.balancer.state.lock().replicas[usize::from(replica_index)];
+        Rank {
+            has_lied: load.has_lied(),
+            is_failing: is_down || load.cooldown_end > Some(Instant::now()),
+            needs_repair,
+            cost: load.cost,
+            rotated_index: (batch_number % replica_count + usize::from(replica_index))
+                % replica_count,
+        }
+    }
+}
+
+impl ReplicaLoad {
+    fn has_lied(&self) -> bool {
+        (self.false_reply_at).is_some_and(|at| at.elapsed() < FALSE_REPLY_COOLDOWN)
+    }
+}
