@@ -17,8 +17,8 @@ use super::reply::{NO_STORE, read_request_body, reject_request};
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::request_error::{RequestResult, apply_storage_timeout};
 
-/// More than a witness with 200 links has.
-const MAX_BODY_BYTES: usize = 512 << 10;
+/// How far a witness may exceed the ledger's chain: by its certificates, and by dozens of unknown links.
+const MAX_WITNESS_EXCESS_BYTES: usize = 48 << 10;
 
 /// More than a confirmation has.
 const MAX_CONFIRMATION_BYTES: usize = 256;
@@ -61,7 +61,8 @@ async fn post_witness(
     headers: HeaderMap,
     body: Body,
 ) -> RequestResult<StatusCode> {
-    let body = read_request_body(body, MAX_BODY_BYTES).await?;
+    let chain_size = checker.history.trust.get().task.to_chain().to_bytes().len();
+    let body = read_request_body(body, chain_size + MAX_WITNESS_EXCESS_BYTES).await?;
     let witness = Witness::from_bytes(&body).map_err(reject_request)?;
     apply_storage_timeout(checker.check_witness(witness)).await??;
     check_last_receipt(&receipt_checker, &headers).await?;
