@@ -122,7 +122,7 @@ impl Service {
     /// Returns the trust file with the chain that the aggregators serve.
     pub async fn fetch_trust(&self) -> Trust {
         let client = self.build_client();
-        apply_timeout(client.fetch_epochs()).await.unwrap()
+        Arc::unwrap_or_clone(apply_timeout(client.fetch_epochs()).await.unwrap())
     }
 
     /// Connects to the replicas with an aggregator's certificate.
