@@ -1,7 +1,7 @@
 //! A round's result as a directory that anyone can audit offline.
 //!
-//! `sum.npy` is the only copy of the sum, so the values that a user loads are the ones that an
-//! audit checks. Nothing in the directory is trusted.
+//! Nothing in the directory is trusted. A bundle is read only if `sum.npy` has the values of the result
+//! file, so the values that a user loads are the ones that an audit checks.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use onesum_fs::{get_parent_directory, sync_directory};
 use onesum_protocol::{
-    Document, EpochChain, EpochError, MigrationRequired, Receipt, RoundNumber, Task, Trust,
-    VerificationError, Version, compute_max_opening_size, join_result, split_result,
+    Certificate, Document, EpochChain, EpochError, MigrationRequired, Outcome, Receipt,
+    RoundNumber, Task, Trust, VerificationError, Version, compute_max_opening_size,
+    compute_max_result_size_of_any_round, join_result, split_result,
 };
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -28,7 +29,8 @@ const PREVIOUS_OUTCOME_FILE: &str = "previous-outcome.bin";
 const MEMBERS_FILE: &str = "members.bin";
 const SUM_FILE: &str = "sum.npy";
 const OPENING_FILE: &str = "opening.bin";
-const FILE_NAMES: [&str; 7] = [
+const RESULT_FILE: &str = "result.bin";
+const FILE_NAMES: [&str; 8] = [
     MANIFEST_FILE,
     EPOCHS_FILE,
     OUTCOME_FILE,
@@ -36,6 +38,7 @@ const FILE_NAMES: [&str; 7] = [
     MEMBERS_FILE,
     SUM_FILE,
     OPENING_FILE,
+    RESULT_FILE,
 ];
 
 /// Everything that the full audit of one round needs. It is unverified until [`Bundle::audit`].
@@ -43,7 +46,7 @@ const FILE_NAMES: [&str; 7] = [
 pub struct Bundle {
     /// The round that the files claim to describe.
     pub round: RoundNumber,
-    /// The files, with the sum and its opening in their wire encoding.
+    /// The files, with the sum in its wire encoding.
     pub files: ResultFiles,
 }
 
@@ -59,8 +62,10 @@ pub enum BundleError {
     WorkingDirectory(PathBuf),
     #[error("{MANIFEST_FILE} has version {actual}, but its round has version {expected}")]
     WrongVersion { expected: u32, actual: u32 },
-    #[error("the bundle has {OPENING_FILE}, but a version 1 round has no opening")]
+    #[error("the bundle has {OPENING_FILE}, which only a version 2 round has")]
     UnexpectedOpening,
+    #[error("{SUM_FILE} differs from the certified sum in {RESULT_FILE}")]
+    SumMismatch,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,9 +102,9 @@ impl Bundle {
             &directory.join(MANIFEST_FILE),
             &manifest,
             "bundle manifest",
-            Version::V2 as u32,
+            Version::V3 as u32,
         )?;
-        if version > task.version() as u32 {
+        if version > 1 && task.version() == Version::V1 {
             return Err(MigrationRequired.into());
         }
         let outcome = read_file(&directory.join(OUTCOME_FILE), MAX_SMALL_FILE_BYTES)?;
@@ -109,28 +114,38 @@ impl Bundle {
             Some(bytes) => check_first_link(task, bytes)?,
             None => drop(verify_outcome(task, round, &outcome)?),
         }
-        let round_version = task.for_round(round).version();
-        if version != round_version as u32 {
-            let (expected, actual) = (round_version as u32, version);
+        let claimed = decode_outcome(&outcome)?;
+        if version != claimed.version as u32 {
+            let (expected, actual) = (claimed.version as u32, version);
             return Err(BundleError::WrongVersion { expected, actual }.into());
         }
         let sum_path = directory.join(SUM_FILE);
         let sum = sum_path
             .exists()
-            .then(|| npy::read_sum(&sum_path, task.layout().dimension()));
+            .then(|| npy::read_sum(&sum_path, task.parameters().dimension as usize));
         let opening = read_optional(OPENING_FILE, compute_max_opening_size(task))?;
-        let sum = match (sum.transpose()?, opening, round_version) {
+        let sum = match (sum.transpose()?, opening, claimed.version) {
+            (_, Some(_), Version::V1 | Version::V3) => {
+                return Err(BundleError::UnexpectedOpening.into());
+            }
+            (values, None, Version::V3) => {
+                let result =
+                    read_optional(RESULT_FILE, compute_max_result_size_of_any_round(task))?;
+                check_values(task, &claimed, values, result.as_deref())?;
+                result
+            }
             (None, None, _) => None,
-            (_, Some(_), Version::V1) => return Err(BundleError::UnexpectedOpening.into()),
             (None, Some(_), _) => return Err(ClientError::MissingFile("sum")),
             (Some(_), None, Version::V2) => return Err(ClientError::MissingFile("opening")),
-            (Some(values), opening, _) => Some(join_result(&values, &opening.unwrap_or_default())),
+            (Some(values), opening, _) => {
+                Some(join_result(&values, &opening.unwrap_or_default()).into())
+            }
         };
         let files = ResultFiles {
             epochs,
             outcome: outcome.into(),
             previous_outcome: read_optional(PREVIOUS_OUTCOME_FILE, MAX_SMALL_FILE_BYTES)?,
-            sum: sum.map(Bytes::from),
+            sum,
             inclusion_proof: None,
             members: read_optional(
                 MEMBERS_FILE,
@@ -178,14 +193,20 @@ impl Bundle {
         fs::create_dir_all(get_parent_directory(directory))
             .map_err(|cause| FileError::new("write", directory, cause))?;
         Self::check_destination(directory)?;
-        let result = self
-            .files
-            .sum
-            .as_ref()
-            .map(|bytes| split_result(bytes, task.layout().dimension()));
-        let (sum, opening) = result.transpose().map_err(VerificationError::from)?.unzip();
+        let claimed = decode_outcome(&self.files.outcome)?;
+        let (sum, opening, result) = match (self.files.sum.as_deref(), claimed.version) {
+            (None, _) => (None, None, None),
+            (Some(result), Version::V3) => {
+                (claimed.open_rows(task, result).ok(), None, Some(result))
+            }
+            (Some(result), _) => {
+                let (sum, opening) = split_result(result, task.parameters().dimension as usize)
+                    .map_err(VerificationError::from)?;
+                (Some(sum), Some(opening), None)
+            }
+        };
         let manifest = Manifest {
-            version: task.for_round(self.round).version() as u32,
+            version: claimed.version as u32,
             round: self.round,
         };
         let manifest = serde_json::to_string_pretty(&manifest)
@@ -201,6 +222,7 @@ impl Bundle {
             ),
             (MEMBERS_FILE, self.files.members.as_deref()),
             (OPENING_FILE, opening.filter(|bytes| !bytes.is_empty())),
+            (RESULT_FILE, result),
         ];
         let files = files
             .into_iter()
@@ -210,11 +232,36 @@ impl Bundle {
     }
 }
 
+/// The outcome is unverified. [`Bundle::audit`] verifies the same bytes.
+fn decode_outcome(bytes: &[u8]) -> Result<Outcome, VerificationError> {
+    Ok(Certificate::<Outcome>::from_bytes(bytes)?.statement)
+}
+
+/// A version 3 `result` that has no values is left for [`Bundle::audit`] to reject.
+fn check_values(
+    task: &Task,
+    outcome: &Outcome,
+    values: Option<Vec<i64>>,
+    result: Option<&[u8]>,
+) -> Result<(), ClientError> {
+    match (
+        values,
+        result.map(|result| outcome.open_rows(task, result).ok()),
+    ) {
+        (Some(_), None) => Err(ClientError::MissingFile(RESULT_FILE)),
+        (None, Some(Some(_))) => Err(ClientError::MissingFile(SUM_FILE)),
+        (Some(values), Some(Some(expected))) if values != expected => {
+            Err(BundleError::SumMismatch.into())
+        }
+        _ => Ok(()),
+    }
+}
+
 fn check_first_link(task: &Task, encoded_chain: &[u8]) -> Result<(), ClientError> {
     let chain = EpochChain::from_bytes(encoded_chain).map_err(VerificationError::from)?;
-    match chain.0.first() {
-        Some(link) if link.epoch.previous_digest != task.root().digest() => {
-            Err(ClientError::Epoch(EpochError::BrokenLink(1)))
+    match chain.links().first() {
+        Some(signed) if signed.link.proposal.roster.deployment_id != task.id().0 => {
+            Err(ClientError::Epoch(EpochError::OtherTask))
         }
         _ => Ok(()),
     }

@@ -1,4 +1,4 @@
-//! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
+//! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs`, `check.rs` and `trainer.rs` hold its operations.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,14 +9,15 @@ use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep};
 use url::Url;
 
-use crate::network::{KnownProgress, LatestTrust};
+use crate::network::{DownloadCounter, KnownProgress, LatestTrust};
+use crate::witness::merge_epochs;
 use crate::{
-    Aggregators, CacheFallback, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport,
-    draw_outage_pause, keep_receipt, record_progress,
+    Aggregators, CacheFallback, ClientError, ClientOptions, DeviceStore, HttpTransport, SampleKey,
+    Transport, draw_outage_pause, keep_receipt, record_progress,
 };
 
-/// A client of one task, for any number of devices. It needs a tokio runtime and a version 2
-/// trust file.
+/// A client of one task, for any number of devices. It needs a tokio runtime, and a trust file with a
+/// `url_key`.
 ///
 /// Clones share connections and the latest epoch. CPU-heavy and disk work runs on tokio's blocking threads. Dropping an
 /// operation's future cancels it, with the same effect as a crash: it is safe to run again.
@@ -29,6 +30,7 @@ pub struct Client {
     /// Whether the last operation at the caches needed the aggregators, and those answered.
     have_caches_failed: Arc<AtomicBool>,
     pub(crate) device: Option<Arc<dyn DeviceStore>>,
+    pub(crate) sample_key: SampleKey,
 }
 
 impl Client {
@@ -89,6 +91,7 @@ impl Client {
             latest_trust: LatestTrust::new(Arc::clone(&trust)),
             trust,
             device: None,
+            sample_key: SampleKey::generate(),
         })
     }
 
@@ -97,7 +100,27 @@ impl Client {
     #[must_use]
     pub fn with_device(&self, device: Arc<dyn DeviceStore>) -> Self {
         Self {
+            sample_key: SampleKey::from_device(device.device()),
             device: Some(device),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client whose [`Self::check_round`] samples with `sample_key`. A client without a device
+    /// has a random key, so a caller that repeats a failed check in another process must keep its own.
+    #[must_use]
+    pub fn with_sample_key(&self, sample_key: SampleKey) -> Self {
+        Self {
+            sample_key,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client that adds the size of each reply to `counter`.
+    pub(crate) fn with_counter(&self, counter: &DownloadCounter) -> Self {
+        Self {
+            aggregators: self.aggregators.with_counter(counter),
+            caches: (self.caches.as_ref()).map(|caches| caches.with_counter(counter)),
             ..self.clone()
         }
     }
@@ -224,19 +247,17 @@ impl Client {
         })
     }
 
-    /// Returns the device's witness at the later of its epoch and the client's, and adopts that epoch.
+    /// Returns the device's witness under the later of its chain and the client's, and adopts that chain.
     pub(crate) async fn load_witness(&self) -> Result<Witness, ClientError> {
-        if let Some(device) = self.device.clone() {
-            let trust = Arc::clone(&self.trust);
-            let witness = run_blocking(move || device.load_witness(&trust.task)).await?;
-            if self.latest_trust.advance_to(&witness.epochs).is_ok() {
-                return Ok(witness);
-            }
+        let mut witness = match (self.device.clone(), Arc::clone(&self.trust)) {
+            (Some(device), trust) => run_blocking(move || device.load_witness(&trust.task)).await?,
+            (None, _) => Witness::default(),
+        };
+        if self.latest_trust.advance_to(&witness.epochs).is_err() {
+            // If the two contradict each other, the witness stays, and refuses each reply.
+            let _ = merge_epochs(&mut witness, &self.get_latest_trust().task);
         }
-        Ok(Witness {
-            epochs: self.get_latest_trust().task.to_chain(),
-            ..Witness::default()
-        })
+        Ok(witness)
     }
 
     /// Adds the latest epoch and `outcome` to the device's witness, if there is a device.

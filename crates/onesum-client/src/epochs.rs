@@ -1,15 +1,14 @@
-//! Follows a task across recoveries: checks an epoch chain, and the claim that a round is in a gap.
+//! Follows a task across its links: checks a chain, and the claim that a round is in a gap.
 
 use std::fmt;
 
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    Digest, Document, EpochChain, EpochError, Hashable, RoundNumber, Statement, Task, Trust,
-    VerifiedOutcome, Witness,
+    Digest, Document, EpochChain, RoundNumber, Task, Trust, VerifiedOutcome, Witness,
 };
 
 use crate::reply::check_status;
-use crate::witness::{merge_progress, proves_outcome};
+use crate::witness::{is_in_chain, merge_progress, proves_outcome};
 use crate::{RequestError, RollbackError, verify_outcome};
 
 /// A round without a certificate in the gap of a verified epoch. It counts as aborted, and so does
@@ -29,14 +28,11 @@ impl Gap {
     /// gap of a later recovery may span epochs that have certificates.
     pub fn find(task: &Task, round: RoundNumber) -> Option<Self> {
         task.find_gap(round)?;
-        let mut epochs = task.to_chain().0.into_iter().map(|link| link.epoch);
-        epochs
-            .find(|epoch| round < epoch.gap().end)
-            .map(|epoch| Self {
-                round,
-                next_round: epoch.gap().end,
-                epoch_digest: epoch.digest(),
-            })
+        task.find_next_epoch(round).map(|epoch| Self {
+            round,
+            next_round: epoch.first_round,
+            epoch_digest: epoch.digest,
+        })
     }
 
     /// The last round of the gap.
@@ -108,9 +104,9 @@ pub fn verify_outcome_reply(
     let outcome = verify_outcome(task, round, body)?;
     merge_progress(&mut known.clone(), task, Some(&outcome))?;
     // An outcome of an ended epoch no longer restricts uploads, but still has one history.
-    if (known.outcome.iter()).any(|held| {
-        held.statement.belongs_to(task) && held.statement.contradicts(outcome.outcome())
-    }) {
+    if (known.outcome.iter())
+        .any(|held| is_in_chain(held, task) && held.statement.contradicts(outcome.outcome()))
+    {
         return Err(RollbackError::ConflictingOutcome(round).into());
     }
     Ok(outcome)
@@ -135,8 +131,10 @@ pub fn verify_witnessed_outcome_reply(
 
 /// Tells an authentic chain that is superseded from an invalid one.
 pub(crate) fn advance_trust(trust: &Trust, chain: &EpochChain) -> Result<Trust, RequestError> {
-    trust.advance_to(chain).map_err(|error| match error {
-        EpochError::Outdated { .. } | EpochError::Forked => RollbackError::Epoch(error).into(),
-        _ => RequestError::Epoch(error),
-    })
+    trust
+        .advance_to(chain)
+        .map_err(|error| match error.is_superseded() {
+            true => RollbackError::Epoch(error).into(),
+            false => RequestError::Epoch(error),
+        })
 }

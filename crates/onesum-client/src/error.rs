@@ -5,9 +5,8 @@ use std::time::Duration;
 use onesum_crypto::UpdateError;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    AnnouncementError, AssignmentError, CertificateError, DecodeError, EpochError,
-    MigrationRequired, ModelDigest, PublicKey, Receipt, ReceiptError, RoundNumber, SubmissionError,
-    VerificationError,
+    AnnouncementError, AssignmentError, DecodeError, EpochError, FraudProof, MigrationRequired,
+    ModelDigest, PublicKey, Receipt, ReceiptError, RoundNumber, SubmissionError, VerificationError,
 };
 use url::Url;
 
@@ -161,6 +160,15 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// The proof that the round's outcome certifies a wrong row, if that is the error. Save its
+    /// [`to_bytes`](onesum_protocol::Document::to_bytes): anyone with the trust file can verify it.
+    pub fn fraud_proof(&self) -> Option<&FraudProof> {
+        match self {
+            Self::Verification(VerificationError::Fraud(proof)) => Some(proof),
+            _ => None,
+        }
+    }
+
     /// The API's error code, if aggregators answered with one or did not announce the update's model.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
@@ -286,17 +294,18 @@ impl RequestError {
         }
     }
 
-    /// Whether the reply may be valid under an epoch that the client does not know yet.
+    /// Whether the reply may be valid under a link that the client does not know yet.
     pub fn suggests_new_epoch(&self) -> bool {
-        use CertificateError::WrongTask;
-        matches!(
-            self,
-            Self::Announcement(AnnouncementError::Certificate(WrongTask))
-                | Self::Verification(VerificationError::Certificate(WrongTask))
-                | Self::Receipt(ReceiptError::WrongTask)
-                | Self::UnprovenGap(_)
-                | Self::UnknownTask
-        )
+        match self {
+            Self::Announcement(AnnouncementError::Certificate(error))
+            | Self::Verification(VerificationError::Certificate(error)) => {
+                error.suggests_new_chain()
+            }
+            Self::Receipt(ReceiptError::WrongTask) | Self::UnprovenGap(_) | Self::UnknownTask => {
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Whether the reply says that a round's certificate or files do not exist. That is unsigned, and
@@ -319,7 +328,7 @@ impl RequestError {
     pub(crate) fn is_final_refusal(&self) -> bool {
         use ErrorCode::{
             InvalidUpload, ModelConflict, ModelNotPublished, Revoked, RoundClosed, RoundFull,
-            WrongModel,
+            StaleRoundKeys, UpgradeRequired, WrongModel,
         };
         match self {
             _ if self.is_absence_claim() => true,
@@ -328,6 +337,8 @@ impl RequestError {
                 RoundClosed
                     | RoundFull
                     | Revoked
+                    | StaleRoundKeys
+                    | UpgradeRequired
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict

@@ -10,7 +10,7 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
-    VerificationError, VerifiedOutcome, VerifiedSum, Witness, compute_max_result_size,
+    VerificationError, VerifiedOutcome, VerifiedSum, Witness,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,8 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::network::{Aggregators, Reply};
 use crate::reply::{check_status, parse_json};
 use crate::result::{
-    check_receipt, compute_list_size, find_previous_round, get_abort_reason,
-    requires_inclusion_proof, verify_proof,
+    check_receipt, find_previous_round, get_abort_reason, requires_inclusion_proof, verify_proof,
 };
 use crate::{
     Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
@@ -37,7 +36,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REFUSALS_BYTES: usize = 64 << 20;
 
 impl Client {
-    /// Runs the phone check on `round`: certificate, chain, range, opening, and the inclusion of
+    /// Runs the full check on `round`: certificate, chain, every row of the sum, and the inclusion of
     /// `receipt`. An aborted round is a result without a sum, not an error. A round that has no
     /// certificate because of a recovery is [`ClientError::RoundInGap`].
     pub async fn fetch_result(
@@ -46,13 +45,26 @@ impl Client {
         receipt: Option<&Receipt>,
         wait: Wait,
     ) -> Result<RoundResult, ClientError> {
+        let (outcome, mut files, has_waited) = self.fetch_proofs(round, receipt, wait).await?;
+        files.sum = (self.retry_if_waiting(has_waited, || self.download_any_sum(&outcome))).await?;
+        self.verify_files(files, round, receipt).await
+    }
+
+    /// Fetches the outcome of `round`, and what proves its chain and the inclusion of `receipt`. Also
+    /// returns whether a wait has begun.
+    pub(crate) async fn fetch_proofs(
+        &self,
+        round: RoundNumber,
+        receipt: Option<&Receipt>,
+        wait: Wait,
+    ) -> Result<(VerifiedOutcome, ResultFiles, bool), ClientError> {
         if let Some(receipt) = receipt {
             self.check_receipt(round, receipt).await?;
         }
         let statement = receipt.map(|receipt| &receipt.statement);
         let (outcome, has_waited) = self.fetch_outcome_and_report_wait(round, wait).await?;
         let mut files =
-            (self.retry_if_waiting(has_waited, || self.fetch_common_files(&outcome))).await?;
+            (self.retry_if_waiting(has_waited, || self.fetch_certificates(&outcome))).await?;
         if let Some(statement) = statement.filter(|_| requires_inclusion_proof(&outcome)) {
             let fetch_evidence = || async {
                 match self.fetch_inclusion_proof(&outcome, statement).await {
@@ -64,7 +76,7 @@ impl Client {
             (files.inclusion_proof, files.members) =
                 self.retry_if_waiting(has_waited, fetch_evidence).await?;
         }
-        self.verify_files(files, round, receipt).await
+        Ok((outcome, files, has_waited))
     }
 
     /// Runs the full audit on `round`, and returns the result with the bundle that proves it.
@@ -307,7 +319,7 @@ impl Client {
         (aggregators.race_halves(poll_until_final).await).ok_or(pending)
     }
 
-    /// Fetches the sum of a published round, and checks its range and opening.
+    /// Fetches the sum of a published round, and checks every row.
     pub async fn fetch_sum(&self, outcome: &VerifiedOutcome) -> Result<VerifiedSum, ClientError> {
         let (bytes, outcome) = (self.download_sum(outcome).await?, outcome.clone());
         Ok(run_blocking(move || outcome.verify_sum(&bytes)).await?)
@@ -336,7 +348,7 @@ impl Client {
         self.aggregators.fetch(&path, parse).await
     }
 
-    /// Downloads the sum with its opening, and checks only that they have the certified digest.
+    /// Downloads the result file, and checks only that it has the certified digest.
     pub async fn download_sum(&self, outcome: &VerifiedOutcome) -> Result<Bytes, ClientError> {
         let digest = match outcome.outcome().verdict {
             Verdict::Published { sum_digest, .. } => sum_digest,
@@ -345,17 +357,13 @@ impl Client {
             }
         };
         let round = outcome.outcome().round();
-        let max_bytes = compute_max_result_size(self.get_latest_trust().task.for_round(round));
-        (self.download_file(&build_sum_path(round), digest, max_bytes)).await
+        (self.download_file(&build_sum_path(round), digest, outcome.max_result_size())).await
     }
 
     /// Downloads the encoded member list, and checks only that it has the certified digest.
     pub async fn download_members(&self, outcome: &VerifiedOutcome) -> Result<Bytes, ClientError> {
-        let outcome = outcome.outcome();
-        let (path, size) = (
-            build_members_path(outcome.round()),
-            compute_list_size(outcome.members.count),
-        );
+        let (size, outcome) = (outcome.list_size(), outcome.outcome());
+        let path = build_members_path(outcome.round());
         self.download_file(&path, outcome.list_digest, size).await
     }
 
@@ -372,7 +380,8 @@ impl Client {
 
     /// Downloads everything that [`Bundle::audit`] needs, and checks only digests and certificates.
     pub async fn download_bundle(&self, outcome: &VerifiedOutcome) -> Result<Bundle, ClientError> {
-        let mut files = self.fetch_common_files(outcome).await?;
+        let mut files = self.fetch_certificates(outcome).await?;
+        files.sum = self.download_any_sum(outcome).await?;
         files.members = Some(self.download_members(outcome).await?);
         Ok(Bundle {
             round: outcome.outcome().round(),
@@ -421,8 +430,8 @@ impl Client {
         }
     }
 
-    /// Fetches what both the phone check and the full audit need.
-    async fn fetch_common_files(
+    /// Returns `outcome` with its chain and its predecessor, which every check needs.
+    async fn fetch_certificates(
         &self,
         outcome: &VerifiedOutcome,
     ) -> Result<ResultFiles, ClientError> {
@@ -432,16 +441,22 @@ impl Client {
             .task
             .for_round(outcome.outcome().round()))
         .to_chain();
-        let mut files = ResultFiles {
-            epochs: (!epochs.0.is_empty()).then(|| epochs.to_bytes().into()),
+        Ok(ResultFiles {
+            epochs: (!epochs.is_empty()).then(|| epochs.to_bytes().into()),
             outcome: encode(outcome),
             previous_outcome: (self.fetch_previous_outcome(outcome).await?.as_ref()).map(encode),
             ..ResultFiles::default()
-        };
-        if get_abort_reason(outcome).is_none() {
-            files.sum = Some(self.download_sum(outcome).await?);
+        })
+    }
+
+    async fn download_any_sum(
+        &self,
+        outcome: &VerifiedOutcome,
+    ) -> Result<Option<Bytes>, ClientError> {
+        match get_abort_reason(outcome) {
+            None => self.download_sum(outcome).await.map(Some),
+            Some(_) => Ok(None),
         }
-        Ok(files)
     }
 
     async fn verify_files(

@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use onesum_protocol::{Document, ModelDigest, Receipt, SigningKey, Trust};
+use onesum_protocol::{Document, FraudProof, ModelDigest, Receipt, SigningKey, Trust};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::retry_on_intr;
 use serde::Deserialize;
@@ -18,6 +18,9 @@ use zeroize::Zeroizing;
 
 /// Bounds a trust file, a receipt, a certificate or a manifest.
 pub(crate) const MAX_SMALL_FILE_BYTES: usize = 1 << 20;
+
+/// Bounds a fraud proof: a chain, the index of the largest result, and a row.
+pub const MAX_FRAUD_PROOF_BYTES: usize = 4 << 20;
 
 /// A file could not be read, parsed or written.
 #[derive(Debug, thiserror::Error)]
@@ -79,8 +82,16 @@ pub fn read_standard_input(max_bytes: usize) -> Result<String, FileError> {
 
 /// Reads a receipt. Its signature is not checked.
 pub fn read_receipt_file(path: impl AsRef<Path>) -> Result<Receipt, FileError> {
-    let path = path.as_ref();
-    Receipt::from_bytes(&read_file(path, MAX_SMALL_FILE_BYTES)?)
+    read_document(path.as_ref(), MAX_SMALL_FILE_BYTES)
+}
+
+/// Reads a fraud proof. It is unverified until [`FraudProof::verify`].
+pub fn read_fraud_proof_file(path: impl AsRef<Path>) -> Result<FraudProof, FileError> {
+    read_document(path.as_ref(), MAX_FRAUD_PROOF_BYTES)
+}
+
+fn read_document<T: Document>(path: &Path, max_bytes: usize) -> Result<T, FileError> {
+    T::from_bytes(&read_file(path, max_bytes)?)
         .map_err(|error| FileError::from_contents(path, error))
 }
 

@@ -1,4 +1,4 @@
-//! The randomness of an encapsulation, hedged against a generator that repeats or is predictable.
+//! The randomness of an upload, hedged against a generator that repeats or is predictable.
 //!
 //! Clones of a virtual machine can draw the same bytes. One mask over two updates would reveal their
 //! difference, so the stream also depends on everything that is masked. If the bytes do repeat, the

@@ -5,7 +5,8 @@
 //! - **State.** A [`DeviceStore`] holds a device's key, the history that ties each update to one
 //!   round, and the witnesses by which it detects a rollback. [`DeviceFile`] keeps them in one file.
 //! - **Steps** without network I/O, for a platform's own HTTP stack: [`Schedule::parse_reply`],
-//!   [`OpenRound::verify_reply`], [`prepare_upload`], [`UploadTicket::interpret_reply`] and [`ResultFiles::verify`].
+//!   [`OpenRound::verify_reply`], [`prepare_upload`], [`UploadTicket::interpret_reply`], [`RowCheck`] and
+//!   [`ResultFiles::verify`].
 //!   [`RetryPolicy`] chooses the URL and the time of each request.
 //! - **[`Client`]**, which runs those steps over a [`Transport`], with retries and failover.
 //!
@@ -33,6 +34,7 @@ mod open_round;
 mod reply;
 mod result;
 mod retry;
+mod sample;
 mod schedule;
 mod ticket;
 mod update;
@@ -51,14 +53,15 @@ pub use epochs::{
 };
 pub use error::{AbsenceClaim, ClientError, RequestError, UrlFailure};
 pub use files::{
-    FileError, FileLock, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
-    read_standard_input, read_text_file, read_trust_file, write_file_atomically,
+    FileError, FileLock, MAX_FRAUD_PROOF_BYTES, hash_model_file, lock_file, read_file,
+    read_fraud_proof_file, read_key_file, read_receipt_file, read_standard_input, read_text_file,
+    read_trust_file, write_file_atomically,
 };
 pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};
 pub use open_round::{BoundRound, OpenRound, ReplyTime, UploadRound};
-pub use reply::{check_status, parse_header_seconds};
+pub use reply::{check_status, format_byte_range, parse_header_seconds};
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
     requires_inclusion_proof, verify_outcome, verify_proof,
@@ -67,13 +70,17 @@ pub use retry::{
     CacheFallback, DEFAULT_OUTAGE_TIMEOUT, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER, RetryPolicy,
     UnconfirmedReply, add_jitter, draw_outage_pause,
 };
+pub use sample::{CheckReport, RowCheck, SAMPLED_ROW_COUNT, SampleKey};
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
 pub use ticket::{
     PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
+    prepare_upload_with_threads,
 };
 pub use urls::{check_urls, join_url};
 pub use witness::{RollbackError, find_unlinked_round, load_latest_trust, record_progress};
 
+#[cfg(feature = "network")]
+mod check;
 #[cfg(feature = "network")]
 mod check_in;
 #[cfg(feature = "network")]

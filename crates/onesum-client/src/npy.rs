@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use npyz::{AutoSerialize, DType, NpyFile, NpyHeader, Order, TypeChar, WriterBuilder};
-use onesum_crypto::Layout;
 use onesum_crypto::UpdateError;
+use onesum_protocol::{Task, check_update};
 
 use crate::FileError;
 use crate::files::read_prefix;
@@ -23,9 +23,9 @@ const MAX_HEADER_BYTES: usize = 10_000;
 const WRITE_CHUNK_LENGTH: usize = 1 << 15;
 
 /// Reads an update of any integer type, byte order, memory order and shape, flattened in C order.
-/// It must have the layout's dimension, and values within its `value_bits`.
-pub fn read_update(path: &Path, layout: &Layout) -> Result<Vec<i32>, FileError> {
-    read_array(path, layout.dimension(), |array, _| {
+/// It must have the task's dimension, and values within its `value_bits`.
+pub fn read_update(path: &Path, task: &Task) -> Result<Vec<i32>, FileError> {
+    read_array(path, task.parameters().dimension as usize, |array, _| {
         let (shape, order) = (array.shape().to_vec(), array.order());
         let (values, is_exact) = match get_integer_type(&array.dtype())? {
             (TypeChar::Int, 1) => narrow_values::<i8>(array),
@@ -38,7 +38,7 @@ pub fn read_update(path: &Path, layout: &Layout) -> Result<Vec<i32>, FileError> 
             (_, _) => narrow_values::<u64>(array),
         }?;
         if let Err(index) = is_exact {
-            let minimum = i32::MIN >> (i32::BITS - layout.value_bits());
+            let minimum = i32::MIN >> (i32::BITS - task.parameters().value_bits);
             let index = match order {
                 Order::C => index,
                 Order::Fortran => list_fortran_indexes(&shape)
@@ -57,7 +57,7 @@ pub fn read_update(path: &Path, layout: &Layout) -> Result<Vec<i32>, FileError> 
                 .map(|index| values[index])
                 .collect(),
         };
-        layout.check_update(&values).map_err(reject)?;
+        check_update(task, &values).map_err(reject)?;
         Ok(values)
     })
 }

@@ -6,16 +6,19 @@ use std::time::{Duration, Instant, SystemTime};
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
-    Announcement, Certificate, Descriptor, Device, DeviceConfirmation, Digest, ModelDigest,
-    Outcome, PublicKey, Round, RoundNumber, Task, Trust, VerificationError, Witness,
+    Announcement, AnnouncementError, Certificate, Descriptor, Device, DeviceConfirmation, Digest,
+    ModelDigest, Outcome, PublicKey, Round, RoundNumber, Task, Trust, VerificationError, Witness,
 };
 
 use crate::reply::{check_status, parse_json};
 use crate::witness::{admit_round, check_last_outcome};
 use crate::{ClientError, MAX_SETTLEMENT_TIME, RequestError, RollbackError, WitnessStore};
 
-/// The time for preparing an upload and opening a connection.
+/// The time for recording an attempt and opening a connection.
 pub(crate) const SETUP_TIME: Duration = Duration::from_secs(1);
+
+/// How fast one slow core commits to an update and proves it, in bytes of the upload.
+const PREPARED_BYTES_PER_SECOND: u64 = 5_000_000;
 
 /// 10 Mbit/s.
 pub(crate) const DEFAULT_UPLINK_BYTES_PER_SECOND: u64 = 1_250_000;
@@ -131,10 +134,14 @@ impl OpenRound {
     pub fn verify_reply(trust: &Trust, status: u16, body: &[u8]) -> Result<Self, RequestError> {
         let current: CurrentRound = parse_json(check_status(status, body)?)?;
         let announcement: Announcement = decode_base64(&current.announcement)?;
-        let round = announcement.verify(trust)?;
-        if trust.task.epoch().is_some() && round.task().digest() != trust.task.digest() {
-            return Err(RollbackError::EpochEnded(round.number()).into());
-        }
+        let number = announcement.certificate.statement.round;
+        let round = announcement.verify(trust).map_err(|error| match error {
+            AnnouncementError::OutdatedLink if number < trust.task.parameters().first_round => {
+                RollbackError::EpochEnded(number).into()
+            }
+            AnnouncementError::OutdatedLink => RollbackError::OutdatedLink(number).into(),
+            error => RequestError::Announcement(error),
+        })?;
         let last_outcome: Option<Certificate<Outcome>> =
             current.last_outcome.map(decode_base64).transpose()?;
         if let Some(outcome) = &last_outcome {
@@ -167,7 +174,11 @@ impl OpenRound {
 
     pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
         self.certificates.admit_round(known, &self.round)?;
-        check_last_outcome(known, self.certificates.last_outcome.as_ref())
+        check_last_outcome(
+            known,
+            self.round.task(),
+            self.certificates.last_outcome.as_ref(),
+        )
     }
 
     /// Whether results wait until enough devices have sent [`Self::sign_confirmation`].
@@ -265,8 +276,9 @@ impl OpenRound {
 
     /// At most half the round, or a slow device would never start.
     fn estimate_upload_time(&self, uplink_bytes_per_second: u64) -> Duration {
-        let transfer = estimate_transfer_time(self.round.task(), uplink_bytes_per_second);
-        (SETUP_TIME + transfer).min(self.duration / 2)
+        let task = self.round.task();
+        let transfer = estimate_transfer_time(task, uplink_bytes_per_second);
+        (SETUP_TIME + estimate_preparation_time(task) + transfer).min(self.duration / 2)
     }
 }
 
@@ -275,7 +287,11 @@ pub(crate) fn convert_milliseconds(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds).min(MAX_ROUND_DURATION)
 }
 
+pub(crate) fn estimate_preparation_time(task: &Task) -> Duration {
+    estimate_transfer_time(task, PREPARED_BYTES_PER_SECOND)
+}
+
 pub(crate) fn estimate_transfer_time(task: &Task, uplink_bytes_per_second: u64) -> Duration {
-    let upload_size = task.layout().upload_size() as u64;
+    let upload_size = task.compute_upload_size(task.replica_set().replica_count()) as u64;
     Duration::from_millis(upload_size * 1000 / uplink_bytes_per_second.max(1))
 }

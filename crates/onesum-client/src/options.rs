@@ -1,5 +1,6 @@
 //! What a caller can configure and observe.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct SubmitOptions {
     pub pace: bool,
     /// Whether to wait for a round that selects the device instead of failing.
     pub wait_for_selection: bool,
+    /// The most threads that prepare the upload. Default: 1, which starts none.
+    pub thread_count: NonZeroUsize,
 }
 
 impl Default for SubmitOptions {
@@ -70,6 +73,7 @@ impl Default for SubmitOptions {
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             pace: false,
             wait_for_selection: false,
+            thread_count: NonZeroUsize::MIN,
         }
     }
 }

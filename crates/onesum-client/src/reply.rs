@@ -1,5 +1,6 @@
 //! Decodes the status and body of an HTTP reply. Nothing here trusts the reply.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use onesum_protocol::api::Problem;
@@ -53,4 +54,9 @@ pub fn parse_header_seconds(value: &str) -> Option<Duration> {
     let digits = value.split(',').next()?.trim();
     let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
     is_number.then(|| Duration::from_secs(digits.parse().unwrap_or(u32::MAX).into()))
+}
+
+/// Formats the value of the `Range` header for `range`, which must not be empty.
+pub fn format_byte_range(range: Range<usize>) -> String {
+    format!("bytes={}-{}", range.start, range.end.saturating_sub(1))
 }

@@ -14,13 +14,13 @@ use crate::ClientError;
 /// The unverified bodies of a round's result requests.
 #[derive(Clone, Debug, Default)]
 pub struct ResultFiles {
-    /// `BASE/epochs`, if the round is of a later epoch than the trust that verifies it.
+    /// `BASE/epochs`, unless the trust that verifies the round already has its link.
     pub epochs: Option<Bytes>,
     /// `BASE/rounds/R/outcome`.
     pub outcome: Bytes,
     /// The previous round's outcome, unless this is the first round of the task or of an epoch.
     pub previous_outcome: Option<Bytes>,
-    /// `BASE/rounds/R/sum`, the sum with its opening, unless the round was aborted.
+    /// `BASE/rounds/R/sum`, the result file, unless the round was aborted.
     pub sum: Option<Bytes>,
     /// `BASE/rounds/R/members/DEVICE`, to check a receipt without the member list.
     pub inclusion_proof: Option<Bytes>,
@@ -71,13 +71,30 @@ impl RoundResult {
 }
 
 impl ResultFiles {
-    /// Checks the certificate, the chain, the sum's range and opening, and the inclusion of
+    /// Checks the certificate, the chain, every row of the sum, and the inclusion of
     /// `receipt`. With [`Self::members`] it also runs the full audit. Blocks on the CPU.
     pub fn verify(
         &self,
         trust: &Trust,
         round: RoundNumber,
         receipt: Option<&Receipt>,
+    ) -> Result<RoundResult, ClientError> {
+        self.verify_with(trust, round, receipt, |outcome| {
+            match (&self.sum, get_abort_reason(outcome)) {
+                (Some(bytes), _) => Ok(Some(outcome.verify_sum(bytes)?)),
+                (None, Some(_)) => Ok(None),
+                (None, None) => Err(ClientError::MissingFile("sum")),
+            }
+        })
+    }
+
+    /// Like [`Self::verify`], with `check_sum` in place of the check of [`Self::sum`].
+    pub(crate) fn verify_with(
+        &self,
+        trust: &Trust,
+        round: RoundNumber,
+        receipt: Option<&Receipt>,
+        check_sum: impl FnOnce(&VerifiedOutcome) -> Result<Option<VerifiedSum>, ClientError>,
     ) -> Result<RoundResult, ClientError> {
         let trust = &*self.apply_epochs(trust)?;
         let receipt = receipt
@@ -92,11 +109,7 @@ impl ResultFiles {
             (None, _) => None,
         };
         outcome.verify_chain(previous.as_ref())?;
-        let sum = match (&self.sum, get_abort_reason(&outcome)) {
-            (Some(bytes), _) => Some(outcome.verify_sum(bytes)?),
-            (None, Some(_)) => None,
-            (None, None) => return Err(ClientError::MissingFile("sum")),
-        };
+        let sum = check_sum(&outcome)?;
         let members = self
             .members
             .as_ref()
@@ -195,7 +208,8 @@ pub fn requires_inclusion_proof(outcome: &VerifiedOutcome) -> bool {
     get_abort_reason(outcome) != Some(AbortReason::StorageLost)
 }
 
-/// The size of the encoded member list: a header, a count and the entries.
+/// Bounds the size of an encoded member list of any release: a header, a count and the entries.
 pub fn compute_list_size(member_count: u32) -> usize {
-    9 + onesum_protocol::Entry::SIZE * member_count as usize
+    // Entries had 32 more bytes before release 0.5.
+    9 + (onesum_protocol::Entry::SIZE + 32) * member_count as usize
 }

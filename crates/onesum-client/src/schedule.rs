@@ -11,7 +11,8 @@ use onesum_protocol::api::{CHECK_IN_MAX_AGE, CheckInReply};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, ModelDigest, RoundNumber, Task};
 
 use crate::open_round::{
-    DEFAULT_UPLINK_BYTES_PER_SECOND, SETUP_TIME, convert_milliseconds, estimate_transfer_time,
+    DEFAULT_UPLINK_BYTES_PER_SECOND, SETUP_TIME, convert_milliseconds, estimate_preparation_time,
+    estimate_transfer_time,
 };
 use crate::reply::{check_status, parse_json};
 use crate::{ClientError, DeviceStore, RequestError};
@@ -241,7 +242,8 @@ impl Schedule {
                 max_time,
             });
         }
-        let margin = (2 * SETUP_TIME + MAX_REPLY_AGE).min(round_duration / 5);
+        let margin = (2 * SETUP_TIME + estimate_preparation_time(&self.task) + MAX_REPLY_AGE)
+            .min(round_duration / 5);
         Ok((2 * upload_time + margin).min(round_duration - round_duration / 10))
     }
 

@@ -33,6 +33,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// Such a device also asks between one and two of these after the deadline.
 const DEADLINE_POLL_DELAY: Duration = Duration::from_millis(250);
 
+/// How often one submission prepares its update again, because replicas have replaced its round keys.
+const MAX_REPREPARATION_COUNT: u32 = 2;
+
 /// What the local caller learns from a submission.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -94,12 +97,22 @@ impl Client {
         .await?;
         // The mutex only makes the update shareable with the preparing thread.
         let (update, is_clipped) = (Arc::new(Mutex::new(update)), checked.is_clipped);
+        let mut repreparation_count = 0;
         let receipt = loop {
             let (writer, update) = (Arc::clone(&store), Arc::clone(&update));
             match (client.prepare_checked(writer, update, checked, &history, options)).await {
                 Ok(Preparation::Saved(receipt)) => break receipt,
                 Ok(Preparation::Prepared(upload)) => {
-                    break client.send_upload(&upload, true).await?;
+                    match client.send_upload(&upload, true).await {
+                        Err(error)
+                            if error.code() == Some(ErrorCode::StaleRoundKeys)
+                                && repreparation_count < MAX_REPREPARATION_COUNT =>
+                        {
+                            repreparation_count += 1;
+                            history = load_history(&store).await?;
+                        }
+                        result => break result?,
+                    }
                 }
                 Ok(Preparation::Overtaken) => history = load_history(&store).await?,
                 Err(error) => {
@@ -213,14 +226,15 @@ impl Client {
         }
 
         let path = build_update_path(round.number(), device_id);
-        let upload_size = round.task().layout().upload_size();
+        let upload_size = round.upload_size();
         (self.retry_during_outage(|| self.aggregators.check_body_limit(&path, upload_size)))
             .await?;
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
-        let number = round.number();
-        let prepare = move || prepare_checked_upload(&*store, &round, &*update.lock(), checked);
+        let (number, thread_count) = (round.number(), options.thread_count);
+        let prepare =
+            move || prepare_checked_upload(&*store, &round, &*update.lock(), checked, thread_count);
         match run_blocking(prepare).await {
             // The round has passed the same check when it was chosen.
             Err(ClientError::Rollback(_)) => Ok(Preparation::Overtaken),

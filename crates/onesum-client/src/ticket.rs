@@ -3,16 +3,18 @@
 //! Between any two steps the only state is the device store, the ticket and the body, so a process
 //! that saved them can be killed and carry on.
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use onesum_protocol::api::{
-    ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, build_update_path, encode_base64,
+    ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, Problem, build_update_path, encode_base64,
 };
 use onesum_protocol::{
     DecodeError, Device, Digest, Document, Entry, Hashable, ModelDigest, Receipt, Round,
-    RoundNumber, Submission, SubmissionError, Task, Trust, Update, hash_update, prepare_submission,
+    RoundNumber, Submission, SubmissionError, Task, Trust, Update, hash_update, legacy,
+    prepare_submission_with_threads,
 };
 use onesum_tensors::EncodedValues;
 use rand::rand_core::{CryptoRng, UnwrapErr};
@@ -55,9 +57,19 @@ pub fn prepare_upload(
     round: &impl UploadRound,
     update: &(impl Update + ?Sized),
 ) -> Result<PreparedUpload, ClientError> {
+    prepare_upload_with_threads(store, round, update, NonZeroUsize::MIN)
+}
+
+/// Like [`prepare_upload`], on up to `thread_count` threads, which end before it returns.
+pub fn prepare_upload_with_threads(
+    store: &dyn DeviceStore,
+    round: &impl UploadRound,
+    update: &(impl Update + ?Sized),
+    thread_count: NonZeroUsize,
+) -> Result<PreparedUpload, ClientError> {
     let (task, model_digest) = (round.as_round().task(), round.as_round().model_digest());
     let checked = check_update(task, store.device(), update, model_digest)?;
-    prepare_checked_upload(store, round, update, checked)
+    prepare_checked_upload(store, round, update, checked, thread_count)
 }
 
 /// Whether `update` already has an attempt, so that [`prepare_upload`] would not use it up. With noise the
@@ -98,6 +110,7 @@ impl PreparedUpload {
                 round: round.number(),
                 entry: submission.entry,
                 model_digest: round.model_digest(),
+                upload_size: submission.body.len() as u64,
             },
             body: submission.body.into(),
             is_clipped: submission.is_clipped,
@@ -120,28 +133,41 @@ pub struct UploadTicket {
     pub entry: Entry,
     /// The model that the entry signed.
     pub model_digest: ModelDigest,
+    /// The size of the body. It is 0 in a ticket of a release before 0.5, which can only look up its receipt.
+    pub upload_size: u64,
 }
 
 impl Document for UploadTicket {
     const NAME: &'static str = "upload ticket";
     const MAGIC: [u8; 4] = *b"1SUT";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        match self.entry.is_legacy() {
+            true => {
+                StoredTicket::<_, 2>((self.round, legacy::Entry(self.entry), self.model_digest))
+                    .to_bytes()
+            }
+            false => StoredTicket::<_, { Self::VERSION }>(*self).to_bytes(),
+        }
+    }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match StoredTicket::<_, 1>::from_bytes(bytes) {
-            Err(DecodeError::UnsupportedVersion { .. }) => {
-                Ok(StoredTicket::<_, { Self::VERSION }>::from_bytes(bytes)?.0)
+        match bytes.get(Self::MAGIC.len()) {
+            Some(1) => {
+                let (round, entry) = StoredTicket::<_, 1>::from_bytes(bytes)?.0;
+                Ok(Self::from_legacy_entry(round, entry, ModelDigest::NONE))
             }
-            result => result.map(|StoredTicket((round, entry))| Self {
-                round,
-                entry,
-                model_digest: ModelDigest::NONE,
-            }),
+            Some(2) => {
+                let (round, entry, model_digest) = StoredTicket::<_, 2>::from_bytes(bytes)?.0;
+                Ok(Self::from_legacy_entry(round, entry, model_digest))
+            }
+            _ => Ok(StoredTicket::<_, { Self::VERSION }>::from_bytes(bytes)?.0),
         }
     }
 }
 
-/// The fields of one format version. A version 1 ticket has no model, and still finds its receipt.
+/// The fields of one format version. A version 1 ticket has no model.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredTicket<T, const VERSION: u8>(T);
 
@@ -172,6 +198,20 @@ pub enum UploadStep {
 }
 
 impl UploadTicket {
+    /// Builds the ticket of an upload that a release before 0.5 has stored.
+    pub fn from_legacy_entry(
+        round: RoundNumber,
+        entry: legacy::Entry,
+        model_digest: ModelDigest,
+    ) -> Self {
+        Self {
+            round,
+            entry: entry.0,
+            model_digest,
+            upload_size: 0,
+        }
+    }
+
     /// The path of the upload (`PUT`) and of its lookup (`GET`), after [`Trust::build_base_path`].
     pub fn build_path(&self) -> String {
         build_update_path(self.round, self.entry.device_id())
@@ -180,6 +220,9 @@ impl UploadTicket {
     /// The headers for sending the body from `offset` on. A lookup uses those for offset 0.
     /// An upload also needs `Content-Length`, which HTTP stacks add themselves.
     pub fn build_headers(&self, offset: u64) -> Vec<(&'static str, String)> {
+        if self.entry.is_legacy() {
+            return Vec::new();
+        }
         let mut headers = vec![(ENTRY_HEADER, encode_base64(&self.entry))];
         if self.model_digest != ModelDigest::NONE {
             headers.push((MODEL_HEADER, self.model_digest.to_string()));
@@ -233,16 +276,7 @@ impl UploadTicket {
         task: &Task,
         store: &dyn DeviceStore,
     ) -> Result<(), ClientError> {
-        let history = store.load_history()?;
-        let attempt = history.find_attempt(self.entry.digest());
-        let task_digest = attempt.map_or(task.for_round(self.round).digest(), |attempt| {
-            attempt.task_digest
-        });
-        Ok(check_upload(
-            &store.load_witness(task)?,
-            task_digest,
-            self.round,
-        )?)
+        Ok(check_upload(&store.load_witness(task)?, self.round)?)
     }
 
     /// Never returns `Retry`. A receipt is for this device and round, but may be for any entry.
@@ -259,15 +293,26 @@ impl UploadTicket {
             }
             Err(RequestError::Problem(problem)) => problem,
             Err(RequestError::UnexpectedStatus(413)) => {
-                let upload_size = trust.task.layout().upload_size();
-                return Err(RequestError::ProxyBodyLimit(upload_size));
+                return Err(RequestError::ProxyBodyLimit(self.upload_size as usize));
             }
             Err(error) => return Err(error),
         };
         // A request must carry at least one byte.
-        let last_index = trust.task.layout().upload_size() as u64 - 1;
+        let last_index = self.upload_size.saturating_sub(1);
         let offset = problem.received_bytes.unwrap_or(0).min(last_index);
         match problem.code {
+            ErrorCode::NoReceipt | ErrorCode::WrongOffset | ErrorCode::IncompleteBody
+                if self.entry.is_legacy() =>
+            {
+                let detail = format!(
+                    "round {} closed when the task was migrated to another upload format",
+                    self.round
+                );
+                Err(RequestError::Problem(Problem::new(
+                    ErrorCode::RoundClosed,
+                    detail,
+                )))
+            }
             ErrorCode::NoReceipt | ErrorCode::WrongOffset | ErrorCode::IncompleteBody => {
                 Ok(UploadStep::Send { offset })
             }
@@ -299,6 +344,7 @@ pub(crate) fn prepare_checked_upload(
     upload_round: &impl UploadRound,
     update: &(impl Update + ?Sized),
     checked: CheckedUpdate,
+    thread_count: NonZeroUsize,
 ) -> Result<PreparedUpload, ClientError> {
     let round = &upload_round
         .as_round()
@@ -334,10 +380,17 @@ pub(crate) fn prepare_checked_upload(
         // A thread-local generator would repeat its output in the children of a process that forks.
         let rng = &mut UnwrapErr(SysRng);
         let submission = match zero_update.as_ref().filter(|_| attempt.is_repeated) {
-            Some((hash, values)) => prepare_hedged_submission(round, device, values, *hash, rng),
-            None => {
-                prepare_hedged_submission(round, device, update, checked.hashes.values_hash, rng)
+            Some((hash, values)) => {
+                prepare_hedged_submission(round, device, values, *hash, rng, thread_count)
             }
+            None => prepare_hedged_submission(
+                round,
+                device,
+                update,
+                checked.hashes.values_hash,
+                rng,
+                thread_count,
+            ),
         }?;
         attempt.entry_digest = submission.entry.digest();
         let add_round = |known: &mut _| upload_round.add_to_witness(known);
@@ -365,9 +418,10 @@ fn prepare_hedged_submission(
     update: &(impl Update + ?Sized),
     update_hash: Digest,
     system_rng: &mut impl CryptoRng,
+    thread_count: NonZeroUsize,
 ) -> Result<Submission, SubmissionError> {
     let rng = &mut HedgedRng::new(system_rng, device, round, update_hash);
-    prepare_submission(round, device, update, rng)
+    prepare_submission_with_threads(round, device, update, rng, thread_count)
 }
 
 #[cfg(test)]
@@ -379,24 +433,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_encapsulation_repeats_only_if_the_randomness_and_every_input_do() {
+    fn a_header_repeats_only_if_the_randomness_and_every_input_do() {
         let fixture = Fixture::new(1);
-        let encapsulate = |[seed, device_index, round, value]: [u64; 4]| {
+        let prepare_header = |[seed, device_index, round, value]: [u64; 4]| {
             let (device, update) = (fixture.derive_device(device_index), [value as i32]);
             let round = fixture.derive_round(RoundNumber(round));
             let (hash, rng) = (
                 onesum_protocol::hash_update(device.signing_key(), &update),
                 &mut StdRng::seed_from_u64(seed),
             );
-            let submission = prepare_hedged_submission(&round, &device, &update, hash, rng);
-            submission.unwrap().entry.encapsulation
+            let submission =
+                prepare_hedged_submission(&round, &device, &update, hash, rng, NonZeroUsize::MIN);
+            submission.unwrap().entry.header_digest
         };
-        let first = encapsulate([1; 4]);
-        assert_eq!(encapsulate([1; 4]), first);
+        let first = prepare_header([1; 4]);
+        assert_eq!(prepare_header([1; 4]), first);
         for changed_index in 0..4 {
             let mut inputs = [1; 4];
             inputs[changed_index] = 2;
-            assert_ne!(encapsulate(inputs), first, "{inputs:?}");
+            assert_ne!(prepare_header(inputs), first, "{inputs:?}");
         }
     }
 }

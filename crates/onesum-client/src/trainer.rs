@@ -5,16 +5,14 @@ use onesum_protocol::api::{
     ASSIGNMENT_HEADER, ErrorCode, build_model_file_path, build_model_path, compute_max_model_size,
     encode_base64,
 };
-use onesum_protocol::{
-    Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey, Trust,
-};
+use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey};
 use onesum_tensors::{ModelFile, check_model_file};
 
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
 impl Client {
     /// Like [`Self::assign_model`], and first stores `model` durably for the devices to download. It refuses a
-    /// tensor whose shape contradicts [`Trust::schema`].
+    /// tensor whose shape contradicts [`Trust::schema`](onesum_protocol::Trust::schema).
     pub async fn publish_model(
         &self,
         round: RoundNumber,
@@ -30,7 +28,7 @@ impl Client {
             return Err(ClientError::ModelTooLarge { size, max_size });
         }
         check_model_file(&self.trust, &file[..])?;
-        (self.assign_in_latest_epoch(round, model.digest(), Some(file), trainer_key)).await
+        (self.assign_unless_in_gap(round, model.digest(), Some(file), trainer_key)).await
     }
 
     /// Makes `round` admit only updates that were trained on `model_digest`, and lets its clock run. It
@@ -45,52 +43,38 @@ impl Client {
         model_digest: ModelDigest,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        (self.assign_in_latest_epoch(round, model_digest, None, trainer_key)).await
+        (self.assign_unless_in_gap(round, model_digest, None, trainer_key)).await
     }
 
-    async fn assign_in_latest_epoch(
+    async fn assign_unless_in_gap(
         &self,
         round: RoundNumber,
         model_digest: ModelDigest,
         file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        let trust = self.get_latest_trust();
-        let mut result =
-            (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
-        // An assignment signs the epoch, so that is how an aggregator refuses one of an earlier epoch.
-        if let Err(ClientError::RequestsFailed(failures)) = &result
-            && (failures.iter())
-                .any(|failure| failure.error.code() == Some(ErrorCode::InvalidSignature))
-        {
-            let latest = self.fetch_epochs().await?;
-            if latest.task.digest() != trust.task.digest() {
-                result =
-                    (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
-            }
-        }
-        self.record_gap(result).await
+        let sending = self.send_assignment(round, model_digest, file, trainer_key);
+        self.record_gap(sending.await).await
     }
 
     async fn send_assignment(
         &self,
-        trust: &Trust,
         round: RoundNumber,
         model_digest: ModelDigest,
         file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        if let Some(gap) = Gap::find(&trust.task, round) {
+        if let Some(gap) = Gap::find(&self.get_latest_trust().task, round) {
             return Err(ClientError::RoundInGap(gap));
         }
         let statement = ModelAssignment {
-            task_digest: trust.task.digest(),
+            task_digest: self.trust.task.id().0,
             round,
             model_digest,
         };
         let assignment = Signed::sign(statement, trainer_key);
         assignment
-            .verify_assignment(trust)
+            .verify_assignment(&self.trust)
             .map_err(ClientError::Assignment)?;
         let parse = |status, body: &[u8]| match check_round_status(
             &self.get_latest_trust().task,

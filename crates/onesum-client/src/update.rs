@@ -1,6 +1,5 @@
 //! The checks on an update that need no round.
 
-use onesum_crypto::ClippedUpdate;
 use onesum_protocol::{Device, Digest, ModelDigest, Task, Update, UpdateNoise, hash_update};
 
 use crate::ClientError;
@@ -103,7 +102,7 @@ pub(crate) fn check_update(
     if let Some(noise) = update.noise() {
         check_noise(task, noise)?;
     }
-    let is_clipped = ClippedUpdate::check(task.layout(), values, update.exact_ranges())?;
+    let is_clipped = onesum_protocol::check_update(task, update)?;
     if !device
         .credential()
         .is_issued_by(task.parameters().enrolment_key)
@@ -144,10 +143,10 @@ pub(crate) fn compute_round_zcdp(task: &Task, noise: UpdateNoise) -> Result<f64,
     Ok(noise.zcdp_alone / f64::from(task.parameters().min_member_count))
 }
 
-/// Checks that `task` has the schema and the norm bound for which `noise` was sized.
+/// Checks that `task` has the schema and the bounds for which `noise` was sized.
 fn check_noise(task: &Task, noise: UpdateNoise) -> Result<(), ClientError> {
     if task.parameters().schema_digest != Some(noise.schema_digest)
-        || task.layout().norm_bound() != Some(noise.norm_bound)
+        || !noise.matches_bounds(task.parameters())
     {
         return Err(ClientError::ForeignSchema);
     }

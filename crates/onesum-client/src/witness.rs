@@ -7,8 +7,8 @@
 //! Every function takes statements that are already verified, and does no network I/O.
 
 use onesum_protocol::{
-    Certificate, Descriptor, Digest, EpochError, Hashable, Outcome, Round, RoundNumber, Statement,
-    Task, Trust, VerifiedOutcome, Witness,
+    Certificate, Descriptor, EpochError, EpochKind, Hashable, Outcome, Round, RoundNumber,
+    Statement, Task, Trust, VerifiedOutcome, Witness,
 };
 
 use crate::{ClientError, WitnessStore};
@@ -17,10 +17,12 @@ use crate::{ClientError, WitnessStore};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum RollbackError {
-    #[error("the aggregator's epoch is superseded: {0}")]
+    #[error("the aggregator's chain is superseded: {0}")]
     Epoch(EpochError),
     #[error("round {0} belongs to an epoch that a recovery has ended")]
     EpochEnded(RoundNumber),
+    #[error("round {0} is announced by a roster that a later link has replaced")]
+    OutdatedLink(RoundNumber),
     #[error("round {round} is presented as open, but round {finished} already has an outcome")]
     RoundFinished {
         round: RoundNumber,
@@ -50,7 +52,10 @@ impl RollbackError {
             Self::LaterRoundOpened { .. } | Self::ConflictingDescriptor(_)
         );
         known.descriptor.take_if(|_| !needs_descriptor);
-        known.outcome = find_current_outcome(&known).cloned();
+        known.outcome.take_if(|held| {
+            let descriptor = &held.statement.descriptor;
+            !descriptor.is_legacy() && Some(descriptor.round) < known.epochs.find_first_round()
+        });
         known
     }
 }
@@ -85,11 +90,12 @@ pub(crate) fn merge_progress(
     }
 }
 
-/// Whether `known` holds the outcome of `round`, or a later one of its epoch, whose chain includes it.
+/// Whether `known` holds the outcome of `round`, or a later one whose outcome chain includes it.
 pub(crate) fn proves_outcome(known: &Witness, task: &Task, round: RoundNumber) -> bool {
     (known.outcome.as_ref()).is_some_and(|held| {
-        let descriptor = &held.statement.descriptor;
-        round <= descriptor.round && descriptor.task_digest == task.for_round(round).digest()
+        let held_round = held.statement.round();
+        is_in_chain(held, task)
+            && (find_sequence_start(task, held_round)..=held_round).contains(&round)
     })
 }
 
@@ -100,8 +106,7 @@ pub fn find_unlinked_round(
     task: &Task,
     later_round: RoundNumber,
 ) -> Option<RoundNumber> {
-    let held = &known.outcome.as_ref()?.statement.descriptor;
-    (held.task_digest == task.digest() && held.round.next() < later_round).then_some(held.round)
+    Some(find_current_outcome(known, task)?.round()).filter(|round| round.next() < later_round)
 }
 
 /// Checks that an aggregator whose latest outcome is `last_outcome` is not behind `known`.
@@ -109,11 +114,11 @@ pub fn find_unlinked_round(
 /// Only a reply that has just arrived must pass, since the witness may advance afterwards.
 pub(crate) fn check_last_outcome(
     known: &Witness,
+    task: &Task,
     last_outcome: Option<&Certificate<Outcome>>,
 ) -> Result<(), RollbackError> {
-    let get_round = |certificate: &Certificate<Outcome>| certificate.statement.round();
-    match find_current_outcome(known).map(get_round) {
-        Some(round) if last_outcome.map(get_round) < Some(round) => {
+    match find_current_outcome(known, task).map(Outcome::round) {
+        Some(round) if last_outcome.map(|last| last.statement.round()) < Some(round) => {
             Err(RollbackError::MissingOutcome(round))
         }
         _ => Ok(()),
@@ -129,19 +134,15 @@ pub(crate) fn admit_round(
     let (task, descriptor) = (round.task(), round.descriptor());
     merge_epochs(known, task)?;
     merge_outcome(known, task, last_outcome)?;
-    check_upload(known, descriptor.task_digest, descriptor.round)?;
+    check_upload(known, descriptor.round)?;
     check_descriptor(known, descriptor)
 }
 
-/// Checks that an upload for `round` of the epoch with `task_digest` may still be sent.
+/// Checks that an upload for `round` may still be sent.
 ///
 /// Its descriptor needs no check: a round with another one has no key for the upload.
-pub(crate) fn check_upload(
-    known: &Witness,
-    task_digest: Digest,
-    round: RoundNumber,
-) -> Result<(), RollbackError> {
-    if !is_latest_epoch(known, task_digest) {
+pub(crate) fn check_upload(known: &Witness, round: RoundNumber) -> Result<(), RollbackError> {
+    if Some(round) < known.epochs.find_first_round() {
         return Err(RollbackError::EpochEnded(round));
     }
     let finished = (known.outcome.as_ref()).map(|outcome| outcome.statement.round());
@@ -157,25 +158,63 @@ pub(crate) fn check_upload(
     }
 }
 
-fn is_latest_epoch(known: &Witness, task_digest: Digest) -> bool {
-    (known.epochs.0.last()).is_none_or(|link| link.epoch.digest() == task_digest)
+/// Whether the verified `certificate` is under a link or an epoch that the chain of `task` has.
+pub(crate) fn is_in_chain(certificate: &Certificate<Outcome>, task: &Task) -> bool {
+    certificate.statement.belongs_to(task)
+        && (certificate.statement.descriptor.is_legacy()
+            || (task.links().iter()).any(|signed| signed.link.digest() == certificate.link_digest))
+}
+
+/// Returns the round after the last gap or recovery before `round`. A migration without a gap continues
+/// the sequence of the earlier release.
+fn find_sequence_start(task: &Task, round: RoundNumber) -> RoundNumber {
+    let Some(epoch) = task.for_round(round).epoch() else {
+        return RoundNumber::FIRST;
+    };
+    match epoch.first_round.previous() {
+        Some(last) if epoch.kind == EpochKind::Genesis && task.find_gap(last).is_none() => {
+            find_sequence_start(task, last)
+        }
+        _ => epoch.first_round,
+    }
+}
+
+/// Whether no gap lies between `outcome` and the open round.
+fn is_current(outcome: &Outcome, task: &Task) -> bool {
+    outcome.round() >= find_sequence_start(task, task.parameters().first_round)
 }
 
 /// Returns the witnessed outcome, unless a recovery has ended its epoch.
-fn find_current_outcome(known: &Witness) -> Option<&Certificate<Outcome>> {
-    (known.outcome.as_ref())
-        .filter(|held| is_latest_epoch(known, held.statement.descriptor.task_digest))
+fn find_current_outcome<'a>(known: &'a Witness, task: &Task) -> Option<&'a Outcome> {
+    Some(&known.outcome.as_ref()?.statement).filter(|held| is_current(held, task))
 }
 
-/// A recovery gives up the open round. An outcome stands, unless the new epoch takes its round.
-fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), RollbackError> {
+/// A genesis or a recovery gives up the open round. Only a recovery can give up an outcome, so a
+/// migration or a roster change that reopens the witnessed round is a rollback.
+pub(crate) fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), RollbackError> {
     let epochs = task.to_chain();
+    if epochs == known.epochs {
+        return Ok(());
+    }
     (known.epochs.check_successor(&epochs)).map_err(RollbackError::Epoch)?;
-    if epochs.recovery_count() > known.epochs.recovery_count() {
+    if let Some(held) = (known.outcome.as_ref()).filter(|held| held.verify(task).is_err()) {
+        let (outcome, first_round) = (&held.statement, task.parameters().first_round);
+        // A recovery of a release before 0.5 could reuse round numbers.
+        let is_replaced = outcome.descriptor.is_legacy()
+            && (task
+                .for_round(find_sequence_start(task, first_round))
+                .epoch())
+            .is_some_and(|epoch| {
+                epoch.kind == EpochKind::LegacyRecovery
+                    && epoch.digest != outcome.descriptor.task_digest
+            });
+        if is_current(outcome, task) && !is_replaced {
+            return Err(RollbackError::MissingOutcome(outcome.round()));
+        }
+        known.outcome = None;
+    }
+    if epochs.epoch_rank() > known.epochs.epoch_rank() {
         known.descriptor = None;
-        known
-            .outcome
-            .take_if(|held| !held.statement.belongs_to(task));
     }
     known.epochs = epochs;
     Ok(())
@@ -186,15 +225,13 @@ fn merge_outcome(
     task: &Task,
     certificate: Option<&Certificate<Outcome>>,
 ) -> Result<(), RollbackError> {
-    let is_of_latest_epoch = |certificate: &&Certificate<Outcome>| {
-        certificate.statement.descriptor.task_digest == task.digest()
-    };
-    let Some(certificate) = certificate.filter(is_of_latest_epoch) else {
+    let Some(certificate) = certificate.filter(|offered| is_current(&offered.statement, task))
+    else {
         return Ok(());
     };
     let outcome = &certificate.statement;
     check_descriptor(known, &outcome.descriptor)?;
-    let held = find_current_outcome(known).map(|held| &held.statement);
+    let held = find_current_outcome(known, task);
     if held.is_some_and(|held| held.contradicts(outcome)) {
         return Err(RollbackError::ConflictingOutcome(outcome.round()));
     }

@@ -71,7 +71,23 @@ pub fn compute_max_result_size(task: &Task) -> usize {
     }
 }
 
+/// Like [`compute_max_result_size`], for the rounds before and after a migration, whichever chain `task` has.
+pub fn compute_max_result_size_of_any_round(task: &Task) -> usize {
+    compute_max_result_size(task.root()).max(HEADER_SIZE + task.layout().compute_max_result_size())
+}
+
 impl Outcome {
+    /// Checks every row of the version 3 `result` file, and returns the values with their scalars. It checks
+    /// no vote, so only [`VerifiedOutcome::verify_sum`] shows that they are a round's sum.
+    pub fn open_rows(&self, task: &Task, result: &[u8]) -> Result<Vec<i64>, ResultError> {
+        let certified = self.to_certified_result().or(Err(ResultError::Damaged))?;
+        let rows = (result.strip_prefix(&FILE_HEADER)).ok_or(ResultError::Damaged)?;
+        let sum = verify_result(task.layout(), &certified, rows)?;
+        let mut values = sum.values;
+        values.extend(sum.scalars);
+        Ok(values)
+    }
+
     pub(crate) fn to_certified_result(self) -> Result<CertifiedResult, VerificationError> {
         match self.verdict {
             Verdict::Published {
@@ -115,12 +131,8 @@ impl VerifiedOutcome {
 
     /// Checks every row of the `result` file, and returns the values with their scalars.
     pub(crate) fn verify_rows(&self, result: &[u8]) -> Result<Vec<i64>, VerificationError> {
-        let (task, certified) = (self.round().task(), self.outcome().to_certified_result()?);
-        let sum = verify_result(task.layout(), &certified, strip_file_header(result)?)
-            .map_err(|error| self.explain_error(error))?;
-        let mut values = sum.values;
-        values.extend(sum.scalars);
-        Ok(values)
+        (self.outcome().open_rows(self.round().task(), result))
+            .map_err(|error| self.explain_error(error))
     }
 
     fn explain_error(&self, error: ResultError) -> VerificationError {

@@ -106,7 +106,9 @@ enum Command {
     Submit(commands::submit::Arguments),
     /// Download a round's result, verify it and write it as a bundle
     Result(commands::result::Arguments),
-    /// Audit a result bundle offline
+    /// Check a round's certificate and a private sample of its sum, without downloading the sum
+    Check(commands::check::Arguments),
+    /// Audit a result bundle, or confirm a fraud proof, offline
     Verify(commands::verify::Arguments),
     /// Show an aggregator's view of the service
     Status(commands::status::Arguments),
@@ -174,6 +176,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Privacy(arguments) => commands::privacy::run(arguments),
         Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Result(arguments) => commands::result::run(arguments),
+        Command::Check(arguments) => commands::check::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Simulate(arguments) => commands::simulate::run(arguments),

@@ -27,8 +27,8 @@ use super::{
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, FileLock, lock_file};
 
-/// Every earlier version is read, since later ones only added fields that have a default.
-const VERSION: u32 = 7;
+/// Every earlier version is read, since later ones only added fields that have a default, and links in a witness.
+const VERSION: u32 = 8;
 
 /// About 350,000 attempts: one in every 180 s round for two years.
 const MAX_FILE_BYTES: usize = 256 << 20;

@@ -76,7 +76,7 @@ impl AttemptStatus {
 pub enum Evidence {
     /// The outcome. Pass it to [`record_progress`](crate::record_progress).
     Outcome { round: RoundNumber },
-    /// The member list of `size` bytes. Pass it to [`Settlement::from_member_list`].
+    /// The member list of at most `size` bytes. Pass it to [`Settlement::from_member_list`].
     Members {
         round: RoundNumber,
         list_digest: Digest,
@@ -192,7 +192,7 @@ impl History {
         });
         self.update_round(outcome.descriptor.task_digest, outcome.round(), |attempt| {
             let frees_update = has_size_refusal || attempt.is_evaluation;
-            // A list has 272 bytes a member, which an evaluation is not worth.
+            // A list has 240 bytes a member, which an evaluation is not worth.
             let needs_list = has_size_refusal
                 || (attempt.status == AttemptStatus::Prepared && attempt.zcdp.is_some());
             match released {

@@ -1,14 +1,16 @@
 //! A device's witness for each task that it takes part in.
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Digest, Document, Outcome, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{
+    Digest, Document, Outcome, Receipt, ReceiptStatement, RoundNumber, Task, Witness,
+};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::RollbackError;
-use crate::witness::proves_outcome;
+use crate::witness::{is_in_chain, proves_outcome};
 
-/// A witness takes 1.5 kB, and 0.7 kB more for each of up to 64 epochs, so all take at most 1.6 MB.
+/// A witness takes 1.5 kB, and up to 2 kB more for each link.
 pub const MAX_WITNESS_COUNT: usize = 32;
 
 /// Changes a witness, or refuses to. It may run under a lock.
@@ -21,14 +23,14 @@ pub struct Witnesses(Vec<TaskWitness>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TaskWitness {
-    /// The digest of epoch 0.
+    /// The task's id.
     task_digest: Digest,
     #[serde(
         serialize_with = "serialize_document",
         deserialize_with = "deserialize_document"
     )]
     witness: Witness,
-    /// The task digest and the last witnessed round of each earlier epoch that had a witnessed outcome.
+    /// The epoch digest and the last witnessed round of each earlier epoch that had a witnessed outcome.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ended_epochs: Vec<(Digest, RoundNumber)>,
     /// Device files before version 6 did not record it.
@@ -54,7 +56,7 @@ impl Witnesses {
 
     /// Whether the device has witnessed the outcome of `round`, or a later one of that round's epoch.
     pub fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> bool {
-        let epoch_digest = task.for_round(round).digest();
+        let epoch_digest = task.for_round(round).epoch_digest();
         self.find_entry(task).is_some_and(|entry| {
             proves_outcome(&entry.witness, task, round)
                 || (entry.ended_epochs.iter())
@@ -71,16 +73,20 @@ impl Witnesses {
     /// whether it was.
     pub fn record_receipt(&mut self, task: &Task, receipt: &Receipt) -> bool {
         let get_rank = |receipt: &Receipt| {
-            (receipt.statement.task_digest == task.digest()).then_some(receipt.statement.round)
+            let ReceiptStatement {
+                task_digest, round, ..
+            } = receipt.statement;
+            (task_digest == task.digest() && round >= task.parameters().first_round)
+                .then_some(round)
         };
         if get_rank(receipt) <= self.get_last_receipt(task).as_ref().and_then(get_rank)
-            || task.recovery_count() < self.get_witness(task).epochs.recovery_count()
+            || Some(receipt.statement.round) < self.get_witness(task).epochs.find_first_round()
         {
             return false;
         }
         let entry = self.find_entry(task);
         self.replace_entry(TaskWitness {
-            task_digest: task.root().digest(),
+            task_digest: task.id().0,
             witness: self.get_witness(task),
             ended_epochs: entry.map_or_else(Vec::new, |entry| entry.ended_epochs.clone()),
             last_receipt: Some(StoredReceipt(receipt.clone())),
@@ -89,7 +95,7 @@ impl Witnesses {
     }
 
     fn find_entry(&self, task: &Task) -> Option<&TaskWitness> {
-        (self.0.iter()).find(|entry| entry.task_digest == task.root().digest())
+        (self.0.iter()).find(|entry| entry.task_digest == task.id().0)
     }
 
     /// Applies `update` to the witness of `task`, and returns whether it changed. After an error it
@@ -110,25 +116,31 @@ impl Witnesses {
         update: WitnessUpdate,
         outcome: Option<&Outcome>,
     ) -> Result<bool, RollbackError> {
-        let (task_digest, old_witness) = (task.root().digest(), self.get_witness(task));
+        let (task_digest, old_witness) = (task.id().0, self.get_witness(task));
         let mut witness = old_witness.clone();
         update(&mut witness)?;
         let mut ended_epochs =
             (self.find_entry(task)).map_or_else(Vec::new, |entry| entry.ended_epochs.clone());
-        let get_descriptor =
-            |witness: &Witness| Some(witness.outcome.as_ref()?.statement.descriptor);
-        let held = get_descriptor(&witness).map(|held| (held.task_digest, held.round));
-        let mut has_changed = witness != old_witness;
-        let descriptors = [
-            get_descriptor(&old_witness),
-            outcome.map(|outcome| outcome.descriptor),
-        ];
-        for finished in descriptors.into_iter().flatten() {
-            if !(held.iter().chain(&ended_epochs)).any(|&(digest, last_round)| {
-                digest == finished.task_digest && finished.round <= last_round
-            }) {
-                ended_epochs.retain(|&(digest, _)| digest != finished.task_digest);
-                ended_epochs.push((finished.task_digest, finished.round));
+        let locate = |outcome: &Outcome| {
+            (
+                task.for_round(outcome.round()).epoch_digest(),
+                outcome.round(),
+            )
+        };
+        let locate_held = |witness: &Witness| {
+            let held = (witness.outcome.as_ref()).filter(|held| is_in_chain(held, task))?;
+            Some(locate(&held.statement))
+        };
+        let (held, mut has_changed) = (locate_held(&witness), witness != old_witness);
+        for (epoch_digest, round) in [locate_held(&old_witness), outcome.map(locate)]
+            .into_iter()
+            .flatten()
+        {
+            if !(held.iter().chain(&ended_epochs))
+                .any(|&(digest, last_round)| digest == epoch_digest && round <= last_round)
+            {
+                ended_epochs.retain(|&(digest, _)| digest != epoch_digest);
+                ended_epochs.push((epoch_digest, round));
                 has_changed = true;
             }
         }

@@ -41,7 +41,7 @@ pub struct Aggregators {
     /// Precedes each path. It holds the task's URL key, so errors and progress never include it.
     base_path: Arc<str>,
     max_reply_bytes: usize,
-    transport: Arc<dyn Transport>,
+    pub(super) transport: Arc<dyn Transport>,
     preferred_index: Arc<AtomicUsize>,
     /// When each URL last answered, unless it has failed to since.
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,

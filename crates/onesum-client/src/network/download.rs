@@ -1,5 +1,6 @@
-//! Downloads a large file of known digest, resuming at any aggregator.
+//! Downloads a large file or a range of it, resuming at any aggregator.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use super::aggregators::{apply_timeout, read_chunk};
 use super::failover::Failover;
 use super::{Aggregators, BodyStream};
 use crate::reply::parse_error;
-use crate::{ClientError, Progress, RequestError};
+use crate::{ClientError, Progress, RequestError, format_byte_range};
 
 impl Aggregators {
     /// Returns the file at `path`, which has `digest` and at most `max_bytes`.
@@ -33,9 +34,23 @@ impl Aggregators {
         max_bytes: usize,
         verify: impl Fn(Bytes) -> Option<T> + Copy + Send + 'static,
     ) -> Result<T, ClientError> {
+        let verify = move |_, bytes| verify(bytes);
+        self.download_range(path, None, max_bytes, verify).await
+    }
+
+    /// Like [`Self::download_and_verify`], for `range` of a file of at most `max_file_bytes`. `verify` also
+    /// gets the offset of its bytes. A server may ignore `range`, so they can be the whole file.
+    pub(crate) async fn download_range<T: Send + 'static>(
+        &self,
+        path: &str,
+        range: Option<Range<usize>>,
+        max_file_bytes: usize,
+        verify: impl Fn(usize, Bytes) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, self.retry_timeout);
         let mut download = Download {
-            max_bytes,
+            max_file_bytes,
+            requested_range: range,
             ..Download::default()
         };
         let mut may_mix_sources = true;
@@ -58,8 +73,9 @@ impl Aggregators {
                 failover.policy.record_progress();
             }
             if result.is_ok() {
+                let (offset, verify) = (download.get_range().start, verify.clone());
                 let bytes = std::mem::take(&mut download.bytes).into();
-                if let Some(file) = run_blocking(move || verify(bytes)).await {
+                if let Some(file) = run_blocking(move || verify(offset, bytes)).await {
                     return Ok(file);
                 }
             }
@@ -90,14 +106,16 @@ impl Aggregators {
         path: &str,
         idle_timeout: Duration,
     ) -> Result<(), (RequestError, Option<Duration>)> {
-        let offset = download.bytes.len();
-        let range = (offset > 0).then(|| (RANGE.as_str(), format!("bytes={offset}-")));
+        let range = (download.build_range_header()).map(|value| (RANGE.as_str(), value));
         let request = self.send(url_index, path, range.as_slice(), None);
         let response = apply_timeout(idle_timeout, request)
             .await
             .map_err(|error| (error, None))?;
         match response.status() {
-            StatusCode::OK => download.clear(),
+            StatusCode::OK => {
+                download.clear();
+                download.is_whole_file = true;
+            }
             StatusCode::PARTIAL_CONTENT => {}
             // The prefix is as long as the file.
             StatusCode::RANGE_NOT_SATISFIABLE => return Ok(()),
@@ -119,7 +137,7 @@ impl Aggregators {
         mut response: Response<BodyStream>,
         idle_timeout: Duration,
     ) -> Result<(), RequestError> {
-        let max_length = download.max_bytes - download.bytes.len();
+        let max_length = download.get_range().len() - download.bytes.len();
         let header = response.headers().get(CONTENT_LENGTH);
         let length = header.and_then(|value| value.to_str().ok()?.parse().ok());
         let length = length.unwrap_or(max_length).min(max_length);
@@ -138,19 +156,43 @@ impl Aggregators {
     }
 }
 
-/// A prefix of a file.
+/// A prefix of a file or of a range.
 #[derive(Default)]
 struct Download {
-    max_bytes: usize,
+    max_file_bytes: usize,
+    requested_range: Option<Range<usize>>,
+    /// Whether `bytes` began with status 200, and so start the file whatever was requested.
+    is_whole_file: bool,
     bytes: Vec<u8>,
     /// The indexes of the URLs that contributed.
     sources: Vec<usize>,
 }
 
 impl Download {
+    fn find_partial_range(&self) -> Option<Range<usize>> {
+        self.requested_range.clone().filter(|_| !self.is_whole_file)
+    }
+
+    /// The offsets that `bytes` can cover.
+    fn get_range(&self) -> Range<usize> {
+        self.find_partial_range().unwrap_or(0..self.max_file_bytes)
+    }
+
+    /// A complete prefix of a range is requested again, since an empty range has no header.
+    fn build_range_header(&mut self) -> Option<String> {
+        let Some(range) = self.find_partial_range() else {
+            return (!self.bytes.is_empty()).then(|| format!("bytes={}-", self.bytes.len()));
+        };
+        if self.bytes.len() == range.len() {
+            self.clear();
+        }
+        Some(format_byte_range(range.start + self.bytes.len()..range.end))
+    }
+
     fn append(&mut self, url_index: usize, chunk: &[u8]) -> Result<(), RequestError> {
-        if self.bytes.len() + chunk.len() > self.max_bytes {
-            return Err(RequestError::TooLarge(self.max_bytes));
+        let max_bytes = self.get_range().len();
+        if self.bytes.len() + chunk.len() > max_bytes {
+            return Err(RequestError::TooLarge(max_bytes));
         }
         if !self.sources.contains(&url_index) {
             self.sources.push(url_index);
@@ -166,5 +208,6 @@ impl Download {
     fn clear(&mut self) {
         self.bytes.clear();
         self.sources.clear();
+        self.is_whole_file = false;
     }
 }

@@ -5,6 +5,7 @@ mod body_limit;
 mod buffered_socket;
 mod connector;
 mod download;
+mod download_counter;
 mod epochs;
 mod failover;
 mod hedging;
@@ -15,5 +16,6 @@ mod upload;
 
 pub use aggregators::Aggregators;
 pub(crate) use aggregators::Reply;
+pub(crate) use download_counter::DownloadCounter;
 pub(crate) use epochs::{KnownProgress, LatestTrust};
 pub use transport::{BodyStream, HttpTransport, Transport};

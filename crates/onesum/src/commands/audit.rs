@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use onesum_client::Wait;
 
 use super::client_arguments::{ClientArguments, RoundRange, is_round_expired, skip_expired};
+use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -19,6 +20,8 @@ pub struct Arguments {
     /// Wait for rounds that have no outcome yet; without --to, never stop
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    fraud: FraudArguments,
     /// Print one JSON object per round
     #[arg(long)]
     json: bool,
@@ -48,6 +51,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let round = outcome.outcome().round();
             let audit = || client.audit_outcome(&outcome, None);
             let audit = skip_expired(client.retry_if_waiting(arguments.wait, audit).await);
+            let audit = audit.map_err(|error| arguments.fraud.save_proof(error));
             let summary = match audit.with_context(|| format!("round {round}"))? {
                 Some((result, _)) => {
                     audited_round = Some(round);

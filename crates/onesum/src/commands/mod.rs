@@ -2,6 +2,7 @@
 //! `run(Arguments) -> anyhow::Result<ExitCode>`; an error exits with code 1.
 
 mod client_arguments;
+mod fraud_proof;
 mod operator;
 mod result_summary;
 
@@ -11,6 +12,7 @@ pub mod add_node;
 pub mod audit;
 pub mod backup;
 pub mod bench;
+pub mod check;
 pub mod check_in;
 pub mod close;
 pub mod configure;

@@ -11,6 +11,7 @@ use onesum_protocol::{RoundNumber, VerificationError};
 
 use super::EXIT_ROUND_ABORTED;
 use super::client_arguments::{ClientArguments, parse_round};
+use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
 use super::tensor_arguments::DecodeArguments;
 use crate::progress::ProgressDisplay;
@@ -38,6 +39,8 @@ pub struct Arguments {
     device: Option<PathBuf>,
     #[command(flatten)]
     decoding: DecodeArguments,
+    #[command(flatten)]
+    fraud: FraudArguments,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -98,7 +101,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     display.finish();
 
-    let result = result?;
+    let result = result.map_err(|error| arguments.fraud.save_proof(error))?;
     let summary = ResultSummary::from_result(&result).with_mean(mean_writer.write_mean(&result)?);
     summary.print(arguments.json)?;
     Ok(summary.exit_code())

@@ -1,9 +1,9 @@
-//! How `result`, `verify` and `audit` report a round.
+//! How `result`, `check`, `verify` and `audit` report a round.
 
 use std::fmt;
 use std::process::ExitCode;
 
-use onesum_client::{Gap, RoundResult};
+use onesum_client::{CheckReport, Gap, RoundResult};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, Digest, Hashable, ModelDigest, RoundNumber, VerifiedOutcome};
 use serde::Serialize;
@@ -25,13 +25,22 @@ pub struct ResultSummary {
     model_digest: Option<ModelDigest>,
     /// The set whose sum the aggregator could unmask although the round was aborted.
     released: Option<ReleasedSet>,
-    /// False if only the certificate and the chain were checked.
+    /// Whether every row of the sum and every member's entry were checked.
     audited: bool,
+    #[serde(flatten)]
+    sample: Option<SampleSummary>,
     /// Absent without a receipt. A receipt that the result omits is an error instead.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     receipt_included: bool,
     #[serde(flatten)]
     mean: Option<MeanSummary>,
+}
+
+#[derive(Serialize)]
+struct SampleSummary {
+    checked_rows: Vec<usize>,
+    row_count: usize,
+    downloaded_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -47,6 +56,19 @@ impl ResultSummary {
             audited: true,
             receipt_included: result.is_receipt_included,
             ..Self::from_outcome(&result.outcome)
+        }
+    }
+
+    /// Summarizes a routine check.
+    pub fn from_report(report: CheckReport) -> Self {
+        Self {
+            receipt_included: report.is_receipt_included,
+            sample: Some(SampleSummary {
+                checked_rows: report.checked_rows,
+                row_count: report.row_count,
+                downloaded_bytes: report.downloaded_bytes,
+            }),
+            ..Self::from_outcome(&report.outcome)
         }
     }
 
@@ -66,6 +88,7 @@ impl ResultSummary {
                 root: set.root,
             }),
             audited: false,
+            sample: None,
             receipt_included: false,
             mean: None,
         }
@@ -97,12 +120,28 @@ impl fmt::Display for ResultSummary {
         if let Some(reason) = self.abort_reason {
             write!(formatter, " ({reason})")?;
         }
-        let checks = match (self.audited, self.receipt_included) {
-            (false, _) => "expired, so only its certificate was verified",
-            (true, false) => "verified",
-            (true, true) => "verified, with the receipted update among them",
-        };
-        write!(formatter, ", {} members; {checks}", self.member_count)?;
+        write!(formatter, ", {} members; ", self.member_count)?;
+        match &self.sample {
+            Some(sample) if sample.row_count == 0 => write!(formatter, "certificate verified"),
+            Some(sample) => write!(
+                formatter,
+                "certificate and {} of {} rows verified",
+                sample.checked_rows.len(),
+                sample.row_count
+            ),
+            None if self.audited => write!(formatter, "verified"),
+            None => write!(formatter, "expired, so only its certificate was verified"),
+        }?;
+        if self.receipt_included {
+            write!(
+                formatter,
+                ", with the receipted update among {}",
+                if self.audited { "them" } else { "the members" }
+            )?;
+        }
+        if let Some(sample) = &self.sample {
+            write!(formatter, "; downloaded {} bytes", sample.downloaded_bytes)?;
+        }
         if let Some(digest) = self.model_digest {
             write!(formatter, "; model {digest}")?;
         }

@@ -1,9 +1,10 @@
 //! `onesum submit`: uploads one update and saves its receipt.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
@@ -19,6 +20,9 @@ use super::tensor_arguments::EncodeArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
+
+/// Each thread has its own scratch memory, and more gain little.
+const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,6 +59,9 @@ pub struct Arguments {
     /// Assumed uplink speed; a round with too little time left for it is skipped
     #[arg(long, value_name = "KBIT_PER_SECOND", default_value_t = SubmitOptions::default().uplink_bytes_per_second / BYTES_PER_KBIT)]
     uplink_kbps: u64,
+    /// The most threads that prepare the upload [default: the available cores, up to 4]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -76,6 +83,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .with_context(|| format!("cannot write the receipt to {}", path.display()))?;
     let model = arguments.model.as_ref().map(hash_model_file).transpose()?;
     let task = &client.trust().task;
+    let core_count = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let thread_count = (arguments.threads).unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT));
     let submit_with_model = |model| {
         let options = SubmitOptions {
             round: arguments.round,
@@ -83,6 +92,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
             pace: arguments.pace,
             wait_for_selection: arguments.wait_for_selection,
+            thread_count,
         };
         let (device, device_key) = (device.clone(), device.device().signing_key());
         let encoded =
@@ -93,7 +103,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let result = match encoded {
                 Some(update) => client.submit_with_report(device, update, &options).await,
                 None => {
-                    let update = npy::read_update(&arguments.update, task.layout())?;
+                    let update = npy::read_update(&arguments.update, task)?;
                     client.submit_with_report(device, update, &options).await
                 }
             };

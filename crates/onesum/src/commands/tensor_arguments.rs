@@ -92,6 +92,11 @@ pub struct MeanSummary {
 pub struct MeanWriter(Option<(Schema, PathBuf)>);
 
 impl DecodeArguments {
+    /// Whether the arguments ask for a mean.
+    pub fn has_output(&self) -> bool {
+        self.mean.is_some()
+    }
+
     /// Fails before anything is downloaded, if the schema is not that of `task`, or if the mean would
     /// replace another kind of file.
     pub fn build_writer(&self, task: &Task) -> anyhow::Result<MeanWriter> {

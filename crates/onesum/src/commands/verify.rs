@@ -1,18 +1,19 @@
-//! `onesum verify`: audits a bundle offline.
+//! `onesum verify`: audits a bundle, or confirms a fraud proof, offline.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use onesum_client::{Bundle, read_receipt_file, read_trust_file};
 
+use super::fraud_proof::{FraudArguments, confirm_proof};
 use super::result_summary::ResultSummary;
 use super::tensor_arguments::DecodeArguments;
 use crate::progress::ProgressDisplay;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A directory that `onesum result` wrote
+    /// A directory that `onesum result` wrote, or a fraud proof
     bundle: PathBuf,
     /// The task's trust file
     #[arg(long, value_name = "FILE")]
@@ -22,6 +23,8 @@ pub struct Arguments {
     receipt: Option<PathBuf>,
     #[command(flatten)]
     decoding: DecodeArguments,
+    #[command(flatten)]
+    fraud: FraudArguments,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -29,6 +32,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let trust = read_trust_file(&arguments.trust)?;
+    if arguments.bundle.is_file() {
+        ensure!(
+            arguments.receipt.is_none() && !arguments.decoding.has_output(),
+            "{} is a file, but --receipt and --mean need a bundle's directory",
+            arguments.bundle.display()
+        );
+        confirm_proof(&arguments.bundle, &trust, arguments.json)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let receipt = arguments
         .receipt
         .as_ref()
@@ -41,7 +53,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .and_then(|bundle| bundle.audit(&trust, receipt.as_ref()));
     display.finish();
 
-    let result = result.context("verification failed")?;
+    let result = (result.map_err(|error| arguments.fraud.save_proof(error)))
+        .context("verification failed")?;
     let summary = ResultSummary::from_result(&result).with_mean(mean_writer.write_mean(&result)?);
     summary.print(arguments.json)?;
     Ok(summary.exit_code())
