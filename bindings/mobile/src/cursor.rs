@@ -18,12 +18,12 @@ use onesum_protocol::{Digest, ModelDigest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::OnesumError;
-use crate::download::ResultFile;
+use crate::download::{DownloadScope, ResultFile};
 use crate::epochs::ExtraRequest;
 use crate::error::Result;
 
 /// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
@@ -63,7 +63,8 @@ pub(crate) enum Operation {
     Download {
         round: RoundNumber,
         file: ResultFile,
-        needs_members: bool,
+        #[serde(flatten)]
+        scope: DownloadScope,
     },
 }
 

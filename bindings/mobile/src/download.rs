@@ -6,15 +6,16 @@
 use std::time::Duration;
 
 use onesum_client::{
-    ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
-    find_previous_round, record_progress, requires_inclusion_proof, verify_outcome,
-    verify_outcome_reply, verify_proof,
+    ClientError, Gap, RequestError, RowCheck, WitnessStore, check_status, compute_list_size,
+    find_previous_round, format_byte_range, record_progress, requires_inclusion_proof,
+    verify_outcome, verify_outcome_reply, verify_proof,
 };
 use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
 };
 use onesum_protocol::{
-    Digest, Receipt, RoundNumber, Task, Verdict, VerifiedOutcome, compute_max_result_size,
+    Digest, Receipt, RoundNumber, Task, Verdict, VerifiedOutcome,
+    compute_max_result_size_of_any_round,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,19 +40,21 @@ impl Participant {
     /// With `fullAudit` it includes the member list, which `verifyResult` then audits.
     #[uniffi::method(default(full_audit = false))]
     pub fn download_result(&self, round: u64, full_audit: bool) -> Result<Step, OnesumError> {
-        let round = RoundNumber(round);
-        if round < RoundNumber::FIRST {
-            return Err(OnesumError::InvalidArgument(
-                "round is 0; rounds count from 1".into(),
-            ));
-        }
-        let cursor = self.create_cursor(Operation::Download {
-            round,
-            file: ResultFile::Outcome,
+        let scope = DownloadScope {
             needs_members: full_audit,
-        });
-        self.request_missing_file(cursor, round, full_audit)
+            is_sampled: false,
+        };
+        self.start_download(RoundNumber(round), scope)
     }
+}
+
+/// Which files a transfer needs besides the certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DownloadScope {
+    pub(crate) needs_members: bool,
+    /// Whether sampled rows stand in for the sum.
+    #[serde(default)]
+    pub(crate) is_sampled: bool,
 }
 
 /// One of a result's files.
@@ -63,9 +66,12 @@ pub(crate) enum ResultFile {
     Sum,
     Proof,
     Members,
+    /// The range of the sum at this offset.
+    Sample(usize),
 }
 
 impl ResultFile {
+    /// The files that are stored whole.
     pub(crate) const ALL: [Self; 5] = [
         Self::Outcome,
         Self::PreviousOutcome,
@@ -81,6 +87,7 @@ impl ResultFile {
             Self::Sum => "sum",
             Self::Proof => "proof",
             Self::Members => "members",
+            Self::Sample(_) => "sample",
         }
     }
 }
@@ -90,23 +97,35 @@ enum Expectation {
     Outcome(RoundNumber),
     Proof(Box<(VerifiedOutcome, Receipt)>),
     Blob { path: String, digest: Digest },
+    Sample(Box<(VerifiedOutcome, RowCheck)>),
 }
 
 impl Participant {
+    pub(crate) fn start_download(&self, round: RoundNumber, scope: DownloadScope) -> Result<Step> {
+        if round < RoundNumber::FIRST {
+            return Err(OnesumError::InvalidArgument(
+                "round is 0; rounds count from 1".into(),
+            ));
+        }
+        let file = ResultFile::Outcome;
+        let cursor = self.create_cursor(Operation::Download { round, file, scope });
+        self.request_missing_file(cursor, round, scope)
+    }
+
     pub(crate) fn advance_download(
         &self,
         mut cursor: Cursor,
         round: RoundNumber,
         file: ResultFile,
-        mut needs_members: bool,
+        mut scope: DownloadScope,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let _lock = self.lock_directory()?;
-        let missing = self.find_missing_file(round, needs_members)?;
+        let missing = self.find_missing_file(round, scope)?;
         let Some((_, expectation)) = missing.filter(|(missing, _)| *missing == file) else {
             self.delete_own_prefix(&cursor, round, file.get_kind())?;
             cursor.download_id = None;
-            return self.request_missing_file(cursor, round, needs_members);
+            return self.request_missing_file(cursor, round, scope);
         };
         let Exchange { retry_after, reply } = Exchange::read(reply, self.get_size_limit(file))?;
         if let (Expectation::Outcome(later_round), Ok((200, _))) = (&expectation, &reply)
@@ -135,7 +154,9 @@ impl Participant {
         }
         match checked {
             Ok(body) => {
-                self.store_download(round, file.get_kind(), &body)?;
+                if !matches!(file, ResultFile::Sample(_)) {
+                    self.store_download(round, file.get_kind(), &body)?;
+                }
                 cursor.record_success();
             }
             Err(claim @ RequestError::RoundInGap(_)) => {
@@ -156,7 +177,7 @@ impl Participant {
             }
             // A refusal is unsigned. Only the certified list can prove an omission.
             Err(error) if file == ResultFile::Proof && !error.is_retryable() => {
-                needs_members = true
+                scope.needs_members = true
             }
             Err(error) => {
                 let kind = file.get_kind();
@@ -169,7 +190,7 @@ impl Participant {
                 result?;
             }
         }
-        self.request_missing_file(cursor, round, needs_members)
+        self.request_missing_file(cursor, round, scope)
     }
 
     /// Stores a checked file, and deletes every transfer's prefix of it.
@@ -264,17 +285,13 @@ impl Participant {
         &self,
         mut cursor: Cursor,
         round: RoundNumber,
-        needs_members: bool,
+        scope: DownloadScope,
     ) -> Result<Step> {
-        let Some((file, expectation)) = self.find_missing_file(round, needs_members)? else {
+        let Some((file, expectation)) = self.find_missing_file(round, scope)? else {
             return Ok(Step::Downloaded { round: round.0 });
         };
         cursor.is_resumed_download = false;
-        cursor.operation = Operation::Download {
-            round,
-            file,
-            needs_members,
-        };
+        cursor.operation = Operation::Download { round, file, scope };
         let request = match expectation {
             Expectation::Outcome(round) => {
                 let (path, wait_ms) = (build_outcome_path(round), LONG_POLL_WAIT.as_millis());
@@ -283,6 +300,17 @@ impl Participant {
             Expectation::Proof(subject) => {
                 let path = build_proof_path(round, subject.1.statement.device_id);
                 self.build_request(&cursor, &path)
+            }
+            Expectation::Sample(subject) => {
+                let range = subject.1.next_range().map(format_byte_range);
+                HttpRequest {
+                    headers: range
+                        .map(|value| ("range".into(), value))
+                        .into_iter()
+                        .collect(),
+                    max_reply_bytes: self.get_size_limit(file) as u64,
+                    ..self.build_request(&cursor, &build_sum_path(round))
+                }
             }
             Expectation::Blob { path, .. } => {
                 let (kind, max_bytes) = (file.get_kind(), self.get_size_limit(file));
@@ -295,7 +323,7 @@ impl Participant {
     fn find_missing_file(
         &self,
         round: RoundNumber,
-        needs_members: bool,
+        scope: DownloadScope,
     ) -> Result<Option<(ResultFile, Expectation)>> {
         let (receipt, task) = (self.find_receipt(round)?, self.load_trust()?.task);
         let Some(bytes) = self.read_result_file(round, ResultFile::Outcome)? else {
@@ -315,13 +343,23 @@ impl Participant {
         if let Verdict::Published { sum_digest, .. } = outcome.verdict
             && is_missing(ResultFile::Sum)
         {
-            let path = build_sum_path(round);
-            return Ok(expect_blob(ResultFile::Sum, path, sum_digest));
+            if !scope.is_sampled || verified.locate_index().is_none() {
+                let path = build_sum_path(round);
+                return Ok(expect_blob(ResultFile::Sum, path, sum_digest));
+            }
+            // After a wrong row, no other file changes the verdict.
+            let Ok(sample) = self.load_sample(verified.clone())? else {
+                return Ok(None);
+            };
+            if let Some(range) = sample.rows.next_range() {
+                let expectation = Expectation::Sample(Box::new((verified, sample.rows)));
+                return Ok(Some((ResultFile::Sample(range.start), expectation)));
+            }
         }
         if !is_missing(ResultFile::Members) {
             return Ok(None);
         }
-        if needs_members {
+        if scope.needs_members {
             let path = build_members_path(round);
             return Ok(expect_blob(ResultFile::Members, path, outcome.list_digest));
         }
@@ -341,12 +379,15 @@ impl Participant {
         body: &[u8],
     ) -> Result<Result<(), RequestError>> {
         // After 206 the stack has appended to the prefix, so the body is the whole file too.
-        let status = if status == 206 { 200 } else { status };
+        let file_status = if status == 206 { 200 } else { status };
         Ok(match expectation {
-            Expectation::Outcome(round) => self.record_outcome(*round, status, body)?,
-            Expectation::Proof(subject) => check_status(status, body)
+            Expectation::Sample(subject) => {
+                self.record_sampled_range(&subject.0, &subject.1, status, body)?
+            }
+            Expectation::Outcome(round) => self.record_outcome(*round, file_status, body)?,
+            Expectation::Proof(subject) => check_status(file_status, body)
                 .and_then(|body| Ok(verify_proof(&subject.0, &subject.1.statement, body)?)),
-            Expectation::Blob { digest, .. } => check_status(status, body).and_then(|body| {
+            Expectation::Blob { digest, .. } => check_status(file_status, body).and_then(|body| {
                 (Digest::hash_bytes(body) == *digest)
                     .then_some(())
                     .ok_or(RequestError::DigestMismatch)
@@ -375,7 +416,7 @@ impl Participant {
     fn get_size_limit(&self, file: ResultFile) -> usize {
         let task = &self.trust.task;
         MAX_SMALL_REPLY_BYTES.max(match file {
-            ResultFile::Sum => compute_max_result_size(task),
+            ResultFile::Sum | ResultFile::Sample(_) => compute_max_result_size_of_any_round(task),
             ResultFile::Members => compute_list_size(task.parameters().max_clients),
             _ => 0,
         })

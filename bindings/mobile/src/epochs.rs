@@ -21,6 +21,9 @@ use crate::{HttpReply, HttpRequest, Participant, Step};
 /// The body of the latest request to `/witness`. Background HTTP stacks upload only files.
 const EVIDENCE_FILE: &str = "witness";
 
+/// A link takes up to 2 kB.
+const MAX_CHAIN_BYTES: usize = 1 << 20;
+
 /// A request that interrupts a transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -49,6 +52,7 @@ impl ExtraRequest {
     pub(crate) fn get_size_limit(self) -> usize {
         match self {
             Self::AttemptMembers(.., size) => size.max(MAX_SMALL_REPLY_BYTES),
+            Self::Epochs => MAX_CHAIN_BYTES,
             _ => MAX_SMALL_REPLY_BYTES,
         }
     }
@@ -90,7 +94,10 @@ impl Participant {
             }
             _ if error.suggests_new_epoch() && !cursor.has_fetched_epochs => {
                 cursor.extra_request = Some(ExtraRequest::Epochs);
-                self.build_request(cursor, EPOCHS_PATH)
+                HttpRequest {
+                    max_reply_bytes: MAX_CHAIN_BYTES as u64,
+                    ..self.build_request(cursor, EPOCHS_PATH)
+                }
             }
             _ => return Ok(None),
         };

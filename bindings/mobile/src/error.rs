@@ -89,6 +89,10 @@ pub enum OnesumError {
     /// The trainer has not assigned the round's model yet. The update stays usable. Try again later.
     #[error("{0}")]
     ModelPending(String),
+    /// The replicas have replaced the keys that the upload was sealed to, and it is deleted. Call `findRound`,
+    /// and prepare the same update again while its round is open.
+    #[error("{0}")]
+    StaleRoundKeys(String),
 }
 
 impl From<ClientError> for OnesumError {
@@ -125,6 +129,8 @@ impl From<ClientError> for OnesumError {
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,
+                ErrorCode::StaleRoundKeys => Self::StaleRoundKeys,
+                ErrorCode::UpgradeRequired => Self::InvalidConfig,
                 ErrorCode::RoundFull => Self::RoundFull,
                 ErrorCode::WrongModel => Self::WrongModel,
                 ErrorCode::InvalidUpload => Self::InvalidUpload,

@@ -1,11 +1,12 @@
 //! The onesum client for Kotlin and Swift, through UniFFI. `docs/mobile.md` is the guide.
 //!
-//! The library opens no socket and starts no thread. Each call returns a [`Step`]: either a request
+//! The library opens no socket, and no thread outlives a call. Each call returns a [`Step`]: either a request
 //! for the platform's HTTP stack, whose reply goes to [`Participant::handle_reply`], or the end of
 //! a transfer. All state is in one directory and in the request's id, so the process may be killed
 //! at any time, and a reply may be handled by a later process than the one that sent the request.
 
 mod buffer;
+mod check;
 mod check_in;
 mod confirmation;
 mod cursor;
@@ -25,6 +26,7 @@ mod store;
 mod tensors;
 mod upload;
 
+pub use check::CheckReport;
 pub use check_in::Selection;
 pub use error::OnesumError;
 pub use http::{HttpReply, HttpRequest, ReplyBody, Step};

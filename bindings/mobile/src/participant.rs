@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -42,6 +43,9 @@ pub struct ParticipantConfig {
     /// The base URLs of caches for check-ins, models and results. If none works, `urls` serve those too.
     #[uniffi(default = [])]
     pub download_urls: Vec<String>,
+    /// The most threads that prepare an upload. With 1, the library starts none.
+    #[uniffi(default = 1)]
+    pub thread_count: u32,
 }
 
 /// What the trust file says about the task.
@@ -53,7 +57,7 @@ pub struct TaskInfo {
     pub dimension: u32,
     /// The width of each signed value.
     pub value_bits: u32,
-    /// The size of an upload's body.
+    /// The size of an upload's body with the trust file's replicas.
     pub upload_bytes: u64,
     /// The PEM certificate of the only authority that the HTTP stack should trust, if there is one.
     pub tls_authority: Option<String>,
@@ -70,12 +74,13 @@ pub struct TaskInfo {
 /// Calls block on the CPU and the disk, so keep them off the main thread.
 #[derive(Debug, uniffi::Object)]
 pub struct Participant {
-    /// Epoch 0. Replies are checked against `load_trust`.
+    /// The trust file, without links. Replies are checked against `load_trust`.
     pub(crate) trust: Trust,
     pub(crate) witnesses: WitnessFile,
     pub(crate) store: RoundStore,
     pub(crate) limits: RetryLimits,
     pub(crate) schema: Option<Arc<Schema>>,
+    pub(crate) thread_count: NonZeroUsize,
     urls: Vec<Url>,
     download_urls: Vec<Url>,
     device_path: PathBuf,
@@ -99,6 +104,8 @@ impl Participant {
             [] => Vec::new(),
             texts => parse_urls(texts)?,
         };
+        let thread_count = NonZeroUsize::new(config.thread_count as usize)
+            .ok_or_else(|| reject_config("threadCount is 0; expected at least 1"))?;
         let directory = PathBuf::from(config.directory);
         if !directory.is_absolute() {
             return Err(reject_config(format!(
@@ -117,6 +124,7 @@ impl Participant {
             device: Mutex::default(),
             trust,
             schema: schema.map(Arc::new),
+            thread_count,
             urls,
             download_urls,
         };
@@ -136,7 +144,7 @@ impl Participant {
             digest: task.digest().to_string(),
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,
-            upload_bytes: task.layout().upload_size() as u64,
+            upload_bytes: task.compute_upload_size(task.replica_set().replica_count()) as u64,
             tls_authority: self.trust.tls_authority.clone(),
             min_member_count: parameters.min_member_count,
             norm_bound: parameters.norm_bound,
@@ -252,11 +260,9 @@ impl Participant {
             Operation::CheckIn { .. } => Ok(self.request_schedule(&cursor)),
             Operation::Model { round, digest } => self.request_model(cursor, round, digest),
             Operation::Upload { round, .. } => self.continue_upload(cursor, round),
-            Operation::Download {
-                round,
-                needs_members,
-                ..
-            } => self.request_missing_file(cursor, round, needs_members),
+            Operation::Download { round, scope, .. } => {
+                self.request_missing_file(cursor, round, scope)
+            }
         }
     }
 
@@ -289,11 +295,9 @@ impl Participant {
             Operation::Upload { round, is_lookup } => {
                 self.advance_upload(cursor, round, is_lookup, reply)
             }
-            Operation::Download {
-                round,
-                file,
-                needs_members,
-            } => self.advance_download(cursor, round, file, needs_members, reply),
+            Operation::Download { round, file, scope } => {
+                self.advance_download(cursor, round, file, scope, reply)
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::UploadTicket;
-use onesum_protocol::{DecodeError, Document, Entry, ModelDigest, Receipt, RoundNumber};
+use onesum_protocol::{DecodeError, Digest, Document, ModelDigest, Receipt, RoundNumber, legacy};
 
 use crate::OnesumError;
 
@@ -10,27 +10,62 @@ use crate::OnesumError;
 pub(crate) struct Record {
     pub(crate) state: State,
     pub(crate) is_clipped: bool,
+    /// Detects a stored body that is damaged. It is zero in an earlier version.
+    pub(crate) body_digest: Digest,
 }
 
 impl Document for Record {
     const NAME: &'static str = "upload record";
     const MAGIC: [u8; 4] = *b"1SUR";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 impl Record {
-    /// Decodes either format version.
+    /// Decodes any format version.
     pub(crate) fn from_stored_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match RecordV1::from_bytes(bytes) {
-            Err(DecodeError::UnsupportedVersion { .. }) => Self::from_bytes(bytes),
-            result => result.map(Self::from),
+        match bytes.get(Self::MAGIC.len()) {
+            Some(1) => {
+                let RecordV1(state) = RecordV1::from_bytes(bytes)?;
+                Ok(Self::from_earlier_version(
+                    state,
+                    false,
+                    |(round, entry)| {
+                        UploadTicket::from_legacy_entry(round, entry, ModelDigest::NONE)
+                    },
+                ))
+            }
+            Some(2) => {
+                let RecordV2(state, is_clipped) = RecordV2::from_bytes(bytes)?;
+                Ok(Self::from_earlier_version(
+                    state,
+                    is_clipped,
+                    |(round, entry, model)| UploadTicket::from_legacy_entry(round, entry, model),
+                ))
+            }
+            _ => Self::from_bytes(bytes),
+        }
+    }
+
+    fn from_earlier_version<Ticket>(
+        state: State<Ticket>,
+        is_clipped: bool,
+        convert_ticket: impl FnOnce(Ticket) -> UploadTicket,
+    ) -> Self {
+        Self {
+            state: match state {
+                State::Pending(ticket) => State::Pending(convert_ticket(ticket)),
+                State::Saved(receipt) => State::Saved(receipt),
+                State::Refused(refusal, message) => State::Refused(refusal, message),
+            },
+            is_clipped,
+            body_digest: Digest::default(),
         }
     }
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum State {
-    Pending(UploadTicket),
+pub(crate) enum State<Ticket = UploadTicket> {
+    Pending(Ticket),
     Saved(Receipt),
     Refused(Refusal, String),
 }
@@ -74,31 +109,18 @@ impl Refusal {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum RecordV1 {
-    Pending(RoundNumber, Entry),
-    Saved(Receipt),
-    Refused(Refusal, String),
-}
+struct RecordV1(State<(RoundNumber, legacy::Entry)>);
 
 impl Document for RecordV1 {
     const NAME: &'static str = Record::NAME;
     const MAGIC: [u8; 4] = Record::MAGIC;
 }
 
-impl From<RecordV1> for Record {
-    fn from(record: RecordV1) -> Self {
-        let state = match record {
-            RecordV1::Pending(round, entry) => State::Pending(UploadTicket {
-                round,
-                entry,
-                model_digest: ModelDigest::NONE,
-            }),
-            RecordV1::Saved(receipt) => State::Saved(receipt),
-            RecordV1::Refused(refusal, message) => State::Refused(refusal, message),
-        };
-        Self {
-            state,
-            is_clipped: false,
-        }
-    }
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RecordV2(State<(RoundNumber, legacy::Entry, ModelDigest)>, bool);
+
+impl Document for RecordV2 {
+    const NAME: &'static str = Record::NAME;
+    const MAGIC: [u8; 4] = Record::MAGIC;
+    const VERSION: u8 = 2;
 }

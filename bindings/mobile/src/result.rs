@@ -42,25 +42,24 @@ pub struct RoundResult {
 
 #[uniffi::export]
 impl Participant {
-    /// Checks the certificate, the chain, the sum's range and opening, and the inclusion of the stored
+    /// Checks the certificate, the chain, every row of the sum, and the inclusion of the stored
     /// receipt. If the member list was downloaded, it also audits that. An abort is not an error.
+    /// After `VerificationFailed`, call `getFraudProof`.
     pub fn verify_result(&self, round: u64) -> Result<Arc<RoundResult>, OnesumError> {
         let (round, trust) = (RoundNumber(round), self.load_trust()?);
         let result = match self.find_gap(&trust.task, round)? {
             Some(gap) => Err(gap),
-            None => Ok((self.read_result_files(round)?).verify(
-                &trust,
-                round,
-                self.find_receipt(round)?.as_ref(),
-            )?),
+            None => {
+                let (files, receipt) = (self.read_result_files(round)?, self.find_receipt(round)?);
+                Ok(self.save_fraud_proof(round, files.verify(&trust, round, receipt.as_ref()))?)
+            }
         };
-        let schema = self.schema.clone();
-        Ok(Arc::new(RoundResult { result, schema }))
+        Ok(Arc::new(RoundResult::new(result, self.schema.clone())))
     }
 }
 
 impl Participant {
-    fn read_result_files(&self, round: RoundNumber) -> Result<ResultFiles> {
+    pub(crate) fn read_result_files(&self, round: RoundNumber) -> Result<ResultFiles> {
         let [outcome, previous_outcome, sum, inclusion_proof, members] = ResultFile::ALL
             .map(|file| Ok::<_, OnesumError>(self.read_result_file(round, file)?.map(Into::into)));
         Ok(ResultFiles {
@@ -136,6 +135,13 @@ impl RoundResult {
 }
 
 impl RoundResult {
+    pub(crate) fn new(
+        result: Result<onesum_client::RoundResult, Gap>,
+        schema: Option<Arc<Schema>>,
+    ) -> Self {
+        Self { result, schema }
+    }
+
     pub(crate) fn get_sum(&self) -> Result<&[i64]> {
         let result =
             (self.result.as_ref()).map_err(|gap| OnesumError::RoundAborted(gap.to_string()))?;

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use onesum_client::{
     ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
-    WitnessStore, check_round_status, compute_send_budget, keep_receipt, prepare_upload,
+    WitnessStore, check_round_status, compute_send_budget, keep_receipt,
+    prepare_upload_with_threads,
 };
-use onesum_crypto::is_body_intact;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update, v1};
+use onesum_protocol::{Digest, Document, Hashable, ModelDigest, Receipt, RoundNumber, Update};
 use zeroize::Zeroizing;
 
 use crate::buffer::copy_elements;
@@ -108,7 +108,10 @@ impl Participant {
     pub fn list_uploads(&self) -> Result<Vec<UploadInfo>, OnesumError> {
         let mut uploads = Vec::new();
         for round in self.store.list_rounds()? {
-            let Some(Record { state, is_clipped }) = self.read_record(round)? else {
+            let Some(Record {
+                state, is_clipped, ..
+            }) = self.read_record(round)?
+            else {
                 continue;
             };
             let entry_digest = match &state {
@@ -165,6 +168,10 @@ impl Participant {
         };
         let is_first_request = std::mem::take(&mut cursor.is_first_request);
         let result = self.interpret_exchange(cursor, &ticket, was_lookup, exchange);
+        if let Err(OnesumError::StaleRoundKeys(_)) = &result {
+            self.store.delete(round, RECORD_KIND)?;
+            self.store.delete(round, BODY_KIND)?;
+        }
         if let Err(error) = &result
             && let Some(refusal) = Refusal::from_error(error)
             // If the revocation is undone, a delayed earlier request can still be accepted.
@@ -231,7 +238,7 @@ impl Participant {
         training_token: Option<String>,
     ) -> Result<Step> {
         let number = round.0.round.number();
-        if round.0.round.task().root().digest() != self.trust.task.digest() {
+        if round.0.round.task().id() != self.trust.task.id() {
             return Err(OnesumError::InvalidArgument(format!(
                 "round {number} belongs to another task than this participant"
             )));
@@ -250,11 +257,12 @@ impl Participant {
                 "the announced deadline of round {number} has passed, and the update stays usable; call findRound"
             )));
         }
-        let upload = prepare_upload(&device, &bound_round, update)?;
+        let upload = prepare_upload_with_threads(&device, &bound_round, update, self.thread_count)?;
         self.store.write(number, BODY_KIND, &upload.body)?;
         let record = Record {
             state: State::Pending(upload.ticket),
             is_clipped: upload.is_clipped,
+            body_digest: Digest::hash_bytes(&upload.body),
         };
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         let mut cursor = self.create_upload_cursor(&upload.ticket);
@@ -384,7 +392,7 @@ impl Participant {
     }
 
     fn resend_body(&self, mut cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
-        let upload_size = self.trust.task.layout().upload_size();
+        let upload_size = ticket.upload_size as usize;
         // Refusals of a small body would otherwise spend the send budget.
         let has_costly_refusals =
             cursor.overload_count > 0 && cursor.spent_bytes > MAX_UNPROBED_BODY_BYTES as u64;
@@ -399,35 +407,24 @@ impl Participant {
     /// Checks the stored body first: every aggregator would answer a damaged one with `wrong_digest`.
     /// The upload stays pending after that error, since an earlier request may still get a receipt.
     fn send_suffix(&self, mut cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
-        let (round, layout) = (ticket.round, self.trust.task.layout());
-        if self.is_version_1_upload(ticket)? {
-            return Err(OnesumError::RoundClosed(format!(
-                "round {round} closed when the task was migrated to protocol version 2"
-            )));
-        }
-        if cursor.spent_bytes >= compute_send_budget(layout.upload_size()) {
+        let (round, upload_size) = (ticket.round, ticket.upload_size as usize);
+        if cursor.spent_bytes >= compute_send_budget(upload_size) {
             return Err(OnesumError::Unavailable(format!(
                 "up to {} bytes of the upload to round {round} were sent without progress",
                 cursor.spent_bytes
             )));
         }
-        cursor.record_send(offset..layout.upload_size() as u64);
-        // Release 0.2 stored the hash's padding after the body.
-        let max_bytes = layout.upload_size() + layout.hash_padding_size();
-        let stored = self
-            .store
-            .read(round, BODY_KIND, max_bytes)?
-            .unwrap_or_default();
-        let Some(body) = stored
-            .get(..layout.upload_size())
-            .filter(|body| is_body_intact(layout, body, &ticket.entry.body_digest.0))
+        cursor.record_send(offset..ticket.upload_size);
+        let expected_digest = self.require_record(round)?.body_digest;
+        let Some(body) = (self.store.read(round, BODY_KIND, upload_size)?)
+            .filter(|body| Digest::hash_bytes(body) == expected_digest)
         else {
             return Err(OnesumError::Storage(format!(
                 "{} is missing or damaged; call deleteRound, and prepare the same update again while round {round} is open",
                 self.store.build_path(round, BODY_KIND).display()
             )));
         };
-        if offset == 0 && body.len() == stored.len() {
+        if offset == 0 {
             return self.request_upload(cursor, ticket, BODY_KIND, 0);
         }
         let kind = format!("{SUFFIX_KIND_PREFIX}{offset}");
@@ -438,15 +435,6 @@ impl Participant {
             body.get(offset as usize..).unwrap_or_default(),
         )?;
         self.request_upload(cursor, ticket, &kind, offset)
-    }
-
-    /// Version 2 may have taken over the round's number, so only the history shows the version.
-    fn is_version_1_upload(&self, ticket: &UploadTicket) -> Result<bool> {
-        let old_task = v1::build_task(self.trust.task.parameters()).ok();
-        let expected = (old_task.map(|task| task.digest()), ticket.entry.digest());
-        let history = self.open_device()?.load_history()?;
-        Ok((history.attempts().iter())
-            .any(|attempt| (Some(attempt.task_digest), attempt.entry_digest) == expected))
     }
 
     /// The file of `kind` holds the body from `offset` on.

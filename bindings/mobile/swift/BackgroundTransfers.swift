@@ -249,8 +249,9 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         urlRequest.httpMethod = request.method
         urlRequest.timeoutInterval = min(session.configuration.timeoutIntervalForRequest, request.idleTimeout ?? .infinity)
         urlRequest.setValue("identity", forHTTPHeaderField: "Accept-Encoding")
-        // A background session resumes downloads by itself, so its reply must be the whole file.
-        for (name, value) in request.headers where name != "range" || session === foregroundSession {
+        // A background session resumes a large download by itself, so its reply must be the whole file.
+        let omitsRange = session !== foregroundSession && request.downloadPath != nil
+        for (name, value) in request.headers where name != "range" || !omitsRange {
             urlRequest.setValue(value, forHTTPHeaderField: name)
         }
         return urlRequest

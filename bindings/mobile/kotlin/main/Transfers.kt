@@ -67,6 +67,13 @@ fun Participant.awaitResult(stack: HttpStack, round: ULong, fullAudit: Boolean =
     return verifyResult(round)
 }
 
+/** Blocks until the round has an outcome, then runs the routine check on a sample of its sum. */
+@Throws(OnesumException::class, InterruptedException::class)
+fun Participant.awaitCheck(stack: HttpStack, round: ULong): CheckReport {
+    runTransfer(stack, downloadSample(round))
+    return checkRound(round)
+}
+
 /**
  * Sends requests from [firstStep] on, and returns the first step that is not [Step.Send].
  * Interrupting the thread stops the transfer, and it can be resumed.
