@@ -109,7 +109,7 @@ impl VerifiedLedger<'_> {
                 || list_result_names(outcome).all(|name| names.contains(&name))
         };
         let outcomes =
-            (certificates.iter()).filter_map(|certificate| certificate.verify(task).ok());
+            (certificates.iter().filter(|one| one.belongs_to(task))).map(|one| &one.statement);
         complete.extend(outcomes.filter(has_files).map(Outcome::round));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {

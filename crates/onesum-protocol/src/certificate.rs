@@ -111,6 +111,16 @@ impl<T: Statement> Certificate<T> {
 
     /// Returns the statement if a quorum of its round's replicas voted for it.
     pub fn verify(&self, task: &Task) -> Result<&T, CertificateError> {
+        self.verify_votes(self.find_voting_keys(task)?)?;
+        Ok(&self.statement)
+    }
+
+    /// Whether the statement and its link are of the history of `task`. It checks no signature.
+    pub fn belongs_to(&self, task: &Task) -> bool {
+        self.find_voting_keys(task).is_ok()
+    }
+
+    fn find_voting_keys<'a>(&self, task: &'a Task) -> Result<&'a [PublicKey], CertificateError> {
         let round = self.statement.descriptor().round;
         let voting_keys = if self.statement.is_legacy() {
             &task.parameters().voting_keys
@@ -123,8 +133,7 @@ impl<T: Statement> Certificate<T> {
         if !self.statement.belongs_to(task) {
             return Err(CertificateError::WrongTask);
         }
-        self.verify_votes(voting_keys)?;
-        Ok(&self.statement)
+        Ok(voting_keys)
     }
 
     /// Whether a quorum of a roster of `task` voted for the statement, possibly under a link or in an
