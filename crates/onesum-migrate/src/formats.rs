@@ -5,9 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, RoundNumber};
-use onesum_state::ledger::{Clock, ProcessId, Retention, Schedule};
-use onesum_storage::StoreId;
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{Digest, Document, RoundNumber, legacy};
+use onesum_state::ledger::{Batch, ProcessId, Retention};
+use onesum_storage::{HolderIds, StoreId};
 
 macro_rules! define_document {
     ($type:ty, $name:expr, $magic:expr, $version:expr) => {
@@ -20,98 +21,36 @@ macro_rules! define_document {
 }
 pub(crate) use define_document;
 
+/// The header and the first fields of `head/schedule`, which every release has in common.
+#[derive(BorshDeserialize)]
+pub struct SchedulePrefix {
+    pub(crate) magic: [u8; 4],
+    /// 1 in release 0.1, 2 in releases 0.2 and 0.3, and 3 to 5 in the builds of 0.4.0.
+    pub(crate) version: u8,
+    pub(crate) task_digest: Digest,
+    pub(crate) open_round: RoundNumber,
+}
+
+/// A record of a round's log in releases 0.1 and 0.2.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct ScheduleV1 {
-    task_digest: Digest,
-    open_round: RoundNumber,
-    /// Not migrated: `onesum migrate` leaves no earlier round to finalize.
-    first_intact_round: RoundNumber,
+pub struct BatchV1 {
+    checkpoint: (ProcessId, u64, Digest),
+    pub(crate) entries: Vec<legacy::Entry>,
 }
 
-define_document!(ScheduleV1, Schedule::NAME, Schedule::MAGIC, 1);
+define_document!(BatchV1, Batch::NAME, Batch::MAGIC, 1);
 
-impl From<ScheduleV1> for Schedule {
-    fn from(old: ScheduleV1) -> Self {
-        Self {
-            task_digest: old.task_digest,
-            open_round: old.open_round,
-        }
-    }
-}
-
-/// Releases 0.2 and 0.3 wrote version 2, the earlier builds of 0.4.0 versions 3 and 4, and its last version 5.
+/// The same in releases 0.3 and 0.4.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct EarlierSchedule<const VERSION: u8>(Digest, RoundNumber);
-
-impl<const VERSION: u8> Document for EarlierSchedule<VERSION> {
-    const NAME: &'static str = Schedule::NAME;
-    const MAGIC: [u8; 4] = Schedule::MAGIC;
-    const VERSION: u8 = VERSION;
+pub struct BatchV2 {
+    process: ProcessId,
+    pub(crate) members: Option<(CheckpointV2, Vec<legacy::Entry>)>,
+    refusals: Vec<RefusedUpload>,
 }
 
-impl<const VERSION: u8> From<EarlierSchedule<VERSION>> for Schedule {
-    fn from(EarlierSchedule(task_digest, open_round): EarlierSchedule<VERSION>) -> Self {
-        Self {
-            task_digest,
-            open_round,
-        }
-    }
-}
+define_document!(BatchV2, Batch::NAME, Batch::MAGIC, 2);
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct ClockV1 {
-    elapsed_ms: u64,
-    /// It includes the extensions so far, and becomes the base of any further one.
-    duration_ms: u64,
-    /// Above `duration_ms` after a loss of uploads for which the round has not been extended.
-    recovery_end_ms: u64,
-    /// Zero if there is none.
-    leader: ProcessId,
-    tick_count: u64,
-}
-
-define_document!(ClockV1, Clock::NAME, Clock::MAGIC, 1);
-
-impl From<ClockV1> for Clock {
-    fn from(old: ClockV1) -> Self {
-        Self {
-            duration_ms: old.duration_ms,
-            elapsed_ms: old.elapsed_ms,
-            loss_ms: (old.recovery_end_ms > old.duration_ms).then_some(old.elapsed_ms),
-            leader: Some(old.leader).filter(|leader| leader.0 != 0),
-            tick_count: old.tick_count,
-            ..Self::default()
-        }
-    }
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct ClockV2 {
-    duration_ms: u64,
-    elapsed_ms: u64,
-    underfilled_ms: u64,
-    restart_ms: Option<u64>,
-    loss_ms: Option<u64>,
-    leader: Option<ProcessId>,
-    tick_count: u64,
-}
-
-define_document!(ClockV2, Clock::NAME, Clock::MAGIC, 2);
-
-impl From<ClockV2> for Clock {
-    fn from(old: ClockV2) -> Self {
-        Self {
-            duration_ms: old.duration_ms,
-            elapsed_ms: old.elapsed_ms,
-            underfilled_ms: old.underfilled_ms,
-            restart_ms: old.restart_ms,
-            loss_ms: old.loss_ms,
-            leader: old.leader,
-            tick_count: old.tick_count,
-            ..Self::default()
-        }
-    }
-}
+type CheckpointV2 = (ProcessId, u64, Digest, HolderIds);
 
 /// `head/retention`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -180,25 +119,3 @@ define_document!(DirectoryToken, "directory token", *b"1SLO", 1);
 pub(crate) struct EndpointRecord(pub BTreeSet<String>);
 
 define_document!(EndpointRecord, "endpoint record", *b"1SEU", 1);
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_clock_of_format_version_2_keeps_its_facts_and_has_no_grid() {
-        let times_ms = ([180_000_u64, 5_000, 4_000], Some(3_000_u64), None::<u64>);
-        let fields = borsh::to_vec(&(times_ms, Some(7_u128), 9_u64)).unwrap();
-        let stored = ClockV2::from_bytes(&[b"1SLC\x02", &fields[..]].concat()).unwrap();
-        let expected = Clock {
-            duration_ms: 180_000,
-            elapsed_ms: 5_000,
-            underfilled_ms: 4_000,
-            restart_ms: Some(3_000),
-            leader: Some(ProcessId(7)),
-            tick_count: 9,
-            ..Clock::default()
-        };
-        assert_eq!(Clock::from(stored), expected);
-    }
-}

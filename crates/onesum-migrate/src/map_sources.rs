@@ -34,8 +34,7 @@ pub struct MapSources<'a> {
 }
 
 impl MapSources<'_> {
-    /// Returns the map of the unmigrated ledger of `snapshot`. Each store keeps its id, by which the
-    /// records of the open round name its checkpoints.
+    /// Returns the map of the unmigrated ledger of `snapshot`. Each store keeps its id.
     pub async fn build_map(
         &self,
         ledger: &dyn Ledger,

@@ -27,8 +27,6 @@ pub struct EarlierConfig {
     pub path: PathBuf,
     /// The stores, in the order that gave them their first ids.
     pub stores: Vec<StoreAddress>,
-    /// Whether the file names a challenge key. Releases before 0.3 had none.
-    pub has_challenge_key: bool,
     pub(crate) archive_count: usize,
     pub(crate) round_seconds: u32,
     pub(crate) retained_rounds: u64,
@@ -45,8 +43,6 @@ pub struct NodeSettings<'a> {
     pub zone: Option<Zone>,
     /// The addresses in the cluster map.
     pub stores: &'a [StoreAddress],
-    /// The `challenge_key` of a file that has none.
-    pub challenge_key: &'a str,
 }
 
 #[derive(Deserialize)]
@@ -55,7 +51,6 @@ struct MovedSettings {
     archive_store_count: Option<usize>,
     round_seconds: u32,
     retained_rounds: Option<u64>,
-    challenge_key: Option<PathBuf>,
     ledger: LedgerConfig,
 }
 
@@ -78,7 +73,6 @@ enum StoreTable {
 
 #[derive(Serialize)]
 struct AddedSettings<'a> {
-    challenge_key: Option<&'a str>,
     zone: Option<&'a Zone>,
     storage_root: Option<&'a str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -113,7 +107,6 @@ impl EarlierConfig {
         }
         Ok(Some(Self {
             path: path.to_owned(),
-            has_challenge_key: settings.challenge_key.is_some(),
             archive_count: settings.archive_store_count.unwrap_or(stores.len()),
             round_seconds: settings.round_seconds,
             retained_rounds: settings.retained_rounds.unwrap_or(DEFAULT_RETAINED_ROUNDS),
@@ -148,7 +141,7 @@ impl EarlierConfig {
 pub fn convert_config(config: &EarlierConfig, settings: &NodeSettings) -> Result<String> {
     let path = &config.path;
     let mut document: DocumentMut = config.text.parse().map_err(describe_error(path))?;
-    for key in MOVED_KEYS {
+    for key in MOVED_KEYS.into_iter().chain(["challenge_key"]) {
         document.remove(key);
     }
     let directories = settings.stores.iter().filter_map(|address| match address {
@@ -158,7 +151,6 @@ pub fn convert_config(config: &EarlierConfig, settings: &NodeSettings) -> Result
     let (absolute_paths, relative_paths): (Vec<_>, Vec<_>) =
         directories.partition(|path| Path::new(path).is_absolute());
     let added = AddedSettings {
-        challenge_key: (!config.has_challenge_key).then_some(settings.challenge_key),
         zone: settings.zone.as_ref(),
         storage_root: (!relative_paths.is_empty()).then_some(STORAGE_ROOT),
         store_directories: absolute_paths,

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use onesum_admin::StoragePlan;
 use onesum_migrate::{EarlierConfig, NodeSettings, convert_config};
-use onesum_protocol::SigningKey;
 use onesum_storage::{StoreAddress, VolumeOpener};
 use onesum_transport::ClientTls;
 
@@ -75,7 +74,7 @@ impl Deployment {
         Ok(found)
     }
 
-    /// Gives each aggregator of an earlier release `plan`, a challenge key, and last its new config.
+    /// Gives each aggregator of an earlier release `plan`, and then its new config.
     /// With `needs_format`, the first aggregator also gets the file that permits a format.
     pub(super) fn convert_aggregators(
         &self,
@@ -85,14 +84,6 @@ impl Deployment {
         writes: &mut WriteReporter,
     ) -> Result<(), ClusterError> {
         let stores: Vec<StoreAddress> = plan.stores.iter().map(|one| one.address.clone()).collect();
-        let key_path = self.authority_directory.join(layout::CHALLENGE_KEY_FILE);
-        if !key_path.exists() {
-            writes.replace_file(
-                &key_path,
-                SigningKey::generate().to_file_bytes(),
-                Mode::Secret,
-            )?;
-        }
         for config in &aggregators.earlier_configs {
             let plan_path = config.path.with_file_name(StoragePlan::FILE_NAME);
             writes.replace_file(&plan_path, plan.to_toml(), Mode::Public)?;
@@ -101,14 +92,6 @@ impl Deployment {
                 files::sync_filesystem(&self.directory)?;
                 let path = config.path.with_file_name(layout::PENDING_FORMAT_FILE);
                 writes.report_write(MigrationWrite::File(path))?;
-            }
-            if !config.has_challenge_key {
-                let path = config.path.with_file_name(layout::CHALLENGE_KEY_FILE);
-                writes.replace_file(
-                    &path,
-                    files::read_key(&key_path)?.to_file_bytes(),
-                    Mode::Secret,
-                )?;
             }
             let mut nodes = self.spec.topology.select_nodes(Role::Aggregator);
             let node = nodes.find(|node| {
@@ -120,7 +103,6 @@ impl Deployment {
                 zone: (node.filter(|node| node.host.is_separate_host()))
                     .map(|node| node.resolve_zone()),
                 stores: &stores,
-                challenge_key: layout::CHALLENGE_KEY_FILE,
             };
             writes.replace_file(
                 &config.path,

@@ -14,7 +14,7 @@ pub enum MigrationError {
     #[error("{node} is running at {url}; stop every aggregator and enclave first")]
     StillRunning { node: String, url: String },
     #[error(
-        "the ledger is empty, or behind the replicas or the stores, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
+        "the ledger is empty, or behind the replicas or the stores, so the last round is unknown; start the deployment once with the release that wrote it, and restore its ledger if that does not rebuild it"
     )]
     StaleLedger,
     #[error(
@@ -22,11 +22,11 @@ pub enum MigrationError {
     )]
     LedgerMissing(String),
     #[error(
-        "nothing was changed: round {open_round} has {member_count} receipts, and round {pending_round} is the first without an outcome. This release finishes no round of protocol version 1, because a backup could release it again. Have release 0.1.0 finish them:\n\
+        "nothing was changed: round {open_round} has {member_count} receipts, and round {pending_round} is the first without an outcome. This release cannot read an earlier one's uploads. Have the old release finish them:\n\
          1. Keep devices from the aggregators, or the next round gets receipts too: stop the load balancer, or change `listen` under [server] in each aggregator's config.toml to a loopback address that they do not use.\n\
          2. Start every node with the old `onesum`, and run its `onesum close {open_round} --config aggregator-0/config.toml`. A round with fewer than {MIN_MEMBER_COUNT} members is publicly aborted.\n\
          3. When its `onesum status --url URL` shows the outcome of round {open_round}, stop every node, and undo step 1.\n\
-         4. Delete every backup and snapshot of an enclave-N/data, and run this command again.\n\
+         4. Run this command again.\n\
          If the old release cannot finish them, pass --abandon-unfinished-rounds, and their receipts get no result"
     )]
     UnfinishedRounds {
@@ -50,7 +50,7 @@ pub enum MigrationError {
     )]
     AssignedModels(RoundNumber),
     #[error(
-        "nothing was changed: the stores do not confirm that round {0} is open without receipts, so the ledger was restored or the stores were lost. Start the old release, have it close and finish its open round, and run this command again. If it cannot, pass --abandon-unfinished-rounds, and any receipts of round {0} get no result"
+        "nothing was changed: the stores or the replicas do not confirm that round {0} is open without receipts, so the ledger was restored or the stores were lost. Start the old release, have it close and finish its open round, and run this command again. If it cannot, pass --abandon-unfinished-rounds, and any receipts of round {0} get no result"
     )]
     UnconfirmedRound(RoundNumber),
     #[error(
@@ -67,6 +67,11 @@ pub enum MigrationError {
         "nothing was changed: the cluster map is final, and does not have {0} at that address. Run this command without --store, and then `onesum set-store`"
     )]
     FinalMap(StoreId),
+    #[error(
+        "nothing was changed: the ledger is already migrated, but {} is missing or of another task. Restore the authority's directory from after the upgrade",
+        .0.display()
+    )]
+    GenesisMissing(PathBuf),
     #[error("cannot report the migration's progress: {0}; run this command again")]
     Report(io::Error),
 }

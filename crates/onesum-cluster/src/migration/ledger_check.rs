@@ -2,9 +2,9 @@
 
 use std::fs::File;
 
-use onesum_launcher::read_next_round;
+use onesum_launcher::{StateSummary, inspect_state};
 use onesum_migrate::{ConversionError, LedgerSnapshot};
-use onesum_protocol::{RoundNumber, Version};
+use onesum_protocol::Version;
 use onesum_storage::{Ledger, LedgerError};
 use tokio::time::sleep;
 
@@ -53,29 +53,42 @@ impl Deployment {
                 return Err(ConversionError::LedgerInUse.into());
             }
         }
-        // A ledger that is behind would put first_round before rounds of version 1.
-        let is_current = match &snapshot {
-            Some(snapshot) if snapshot.is_version_1 => (self.read_replica_rounds().into_iter())
-                .all(|next_round| next_round <= Some(snapshot.open_round)),
-            None if self.trust.task.version() == Version::V1 => (self.read_replica_rounds())
-                .into_iter()
-                .all(|next_round| next_round == Some(RoundNumber::FIRST)),
-            _ => true,
-        };
-        match is_current {
-            true => Ok(snapshot),
-            false => Err(MigrationError::StaleLedger.into()),
-        }
+        Ok(snapshot)
     }
 
-    /// Returns each replica's first round without an outcome, if its state is on this host.
-    fn read_replica_rounds(&self) -> Vec<Option<RoundNumber>> {
+    /// Compares an earlier release's ledger with the replicas on this host. Fails if one is past the open
+    /// round, and returns the refusal that `--abandon-unfinished-rounds` overrides if one has used that round.
+    pub(super) fn compare_with_replicas(
+        &self,
+        snapshot: Option<&LedgerSnapshot>,
+    ) -> Result<Option<MigrationError>, MigrationError> {
+        let first_round = self.trust.task.parameters().first_round;
+        let open_round = snapshot.map_or(first_round, |snapshot| snapshot.open_round);
+        let (mut refusal, is_version_1) = (None, self.trust.task.version() == Version::V1);
+        for summary in self.inspect_replica_states() {
+            match summary {
+                None if snapshot.is_some() || !is_version_1 => {}
+                Some(StateSummary::Earlier(state)) if state.first_unused_round <= open_round => {}
+                // Release 0.1.0 could serve a round's result before any replica had its outcome.
+                Some(StateSummary::Earlier(state))
+                    if state.next_round <= open_round && state.format_version > 1 =>
+                {
+                    refusal = Some(MigrationError::UnconfirmedRound(open_round));
+                }
+                _ => return Err(MigrationError::StaleLedger),
+            }
+        }
+        Ok(refusal)
+    }
+
+    /// Returns each replica's progress, if its state is on this host.
+    pub(super) fn inspect_replica_states(&self) -> Vec<Option<StateSummary>> {
         let replicas = self.spec.topology.select_nodes(Role::Enclave);
         replicas
             .map(|replica| {
                 let directory = replica.resolve_directory(&self.directory);
-                read_next_round(
-                    &self.trust.task,
+                inspect_state(
+                    &self.trust,
                     &directory.join(layout::PLATFORM_SECRET_FILE),
                     &directory.join(layout::DATA_DIRECTORY),
                 )

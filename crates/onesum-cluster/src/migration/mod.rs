@@ -1,13 +1,15 @@
 //! `onesum migrate`: upgrades a stopped deployment of an earlier release.
 //!
-//! It makes every check before its first write. It then saves the cluster map, labels the stores, replaces the
-//! nodes' files, raises the deployment file's version, and last the ledger's. Until that write, no aggregator of
-//! this release serves; after it, none of an earlier one. A later call repeats whatever is not known to be done.
+//! It makes every check before its first write. It then saves the cluster map, labels the stores, saves the genesis,
+//! replaces the nodes' files, raises the deployment file's version, and last the ledger's. Until that write, no
+//! aggregator of this release serves; after it, none of an earlier one. A later call repeats whatever is not known
+//! to be done. The aggregators complete the genesis with the replicas at their first start.
 //!
 //! No blob moves, and no sealed state is written: each replica converts its own.
 
 mod aggregators;
 mod error;
+mod genesis;
 mod ledger_check;
 mod storage;
 mod version_1;
@@ -15,18 +17,20 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use onesum_admin::{Admin, StoragePlan};
+use onesum_admin::StoragePlan;
 use onesum_launcher::read_enclave_binary;
 use onesum_migrate::{LedgerSnapshot, StoredProgress};
-use onesum_protocol::{Task, TaskParameters, Trust, Version};
-use onesum_storage::{StoreAddress, StoreId};
+use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version, legacy};
+use onesum_storage::{StoreAddress, StoreId, VolumeOpener};
 
 use crate::files::Mode;
 use crate::storage_plan::apply_pending_format;
 use crate::{ClusterError, Deployment, Role, layout};
+use aggregators::AggregatorFiles;
 pub use error::MigrationError;
 use storage::StorageStep;
 use version_1::{choose_first_round, find_unconfirmed_round};
@@ -39,14 +43,16 @@ const CLOCK_OBSERVATION_TIME: Duration = Duration::from_secs(2);
 /// The choices of a migration.
 #[derive(Clone, Debug)]
 pub struct MigrationOptions {
-    /// The fewest members of a version 2 round. The default is [`onesum_protocol::MIN_MEMBER_COUNT`].
+    /// For a task of release 0.1.0, the fewest members of a new round. The default is [`onesum_protocol::MIN_MEMBER_COUNT`].
     pub min_member_count: Option<u32>,
-    /// The Euclidean norm to which devices clip their updates, if any.
+    /// For such a task, the Euclidean norm to which devices clip their updates, if any.
     pub norm_bound: Option<u64>,
     /// Whether the trainer assigns every round a model. The default is what the ledger shows.
     pub has_models: Option<bool>,
-    /// Whether version 1 rounds without an outcome become a gap, instead of failing the migration.
+    /// Whether rounds without an outcome become a gap, instead of failing the migration.
     pub abandons_unfinished_rounds: bool,
+    /// Files of the owner's keys, in addition to those in the authority's directory.
+    pub owner_key_files: Vec<PathBuf>,
     /// The volume of each store for which the operator overrides the aggregators' files and the bindings.
     pub declared_stores: BTreeMap<StoreId, StoreAddress>,
     /// How long the ledger must stay unchanged, where an aggregator may run unseen.
@@ -60,6 +66,7 @@ impl Default for MigrationOptions {
             norm_bound: None,
             has_models: None,
             abandons_unfinished_rounds: false,
+            owner_key_files: Vec::new(),
             declared_stores: BTreeMap::new(),
             clock_observation_time: CLOCK_OBSERVATION_TIME,
         }
@@ -69,8 +76,10 @@ impl Default for MigrationOptions {
 /// What a migration found.
 #[derive(Clone, Debug)]
 pub struct MigrationReport {
-    /// The new trust file, at the epoch that ends the gap if there is one.
+    /// The new trust file.
     pub trust: Trust,
+    /// The rounds that count as aborted. The range may be empty, and ends with the first round of this release.
+    pub gap: Range<RoundNumber>,
     /// The release whose files were replaced.
     pub old_release: Release,
     /// Whether nothing had to be written.
@@ -81,10 +90,6 @@ pub struct MigrationReport {
     pub waiting_stores: BTreeMap<StoreId, String>,
     /// The aggregators' files that were not in the deployment's directory, and so were not converted.
     pub absent_configs: Vec<PathBuf>,
-    /// Whether the deployment has never run, or has lost its ledger.
-    pub has_empty_ledger: bool,
-    /// Whether the call began an epoch on separate hosts, for which only `onesum recover` can have keys generated.
-    pub needs_recovery: bool,
 }
 
 /// The release that last wrote a deployment.
@@ -124,52 +129,76 @@ impl Deployment {
         let _stores = self.start_stores(program).await?;
         let opener = aggregators.open_volumes(&connection.access.internal_tls)?;
 
-        let mut unfinished_rounds = self.find_unfinished_rounds(snapshot);
-        if old_release == Release::V0_1
-            && (snapshot.is_some() || !aggregators.has_converted_config())
-        {
-            let addresses = self.list_version_1_stores(&aggregators)?;
-            let progress = StoredProgress::read_from_stores(&opener, &addresses).await?;
-            unfinished_rounds = unfinished_rounds.or(find_unconfirmed_round(snapshot, progress)?);
-        }
-        let has_gap = match unfinished_rounds {
-            Some(error) if !options.abandons_unfinished_rounds => return Err(error.into()),
-            error => error.is_some(),
-        };
-        let has_models = self.choose_has_models(options, old_release, snapshot)?;
         let needs_new_task = old_release == Release::V0_1 && !self.is_task_final(snapshot);
-        if !needs_new_task && requested_task != self.trust.task {
-            return Err(ClusterError::InvalidOption(
-                "the task already uses protocol version 2, with another min_member_count or norm_bound; a migration cannot change them".to_owned(),
-            ));
+        let is_file_current = self.spec.version == layout::FormatVersion::CURRENT;
+        let is_migrated = snapshot.is_some_and(LedgerSnapshot::is_migrated);
+        let saved_genesis = self.read_saved_genesis(snapshot)?.filter(|_| {
+            !needs_new_task
+                && (is_file_current || is_migrated || aggregators.has_converted_config())
+        });
+        if is_migrated && saved_genesis.is_none() {
+            return Err(MigrationError::GenesisMissing(self.get_genesis_path()).into());
         }
         let step = self
             .plan_storage(&connection, snapshot, &aggregators, &opener, options)
-            .await?;
+            .await;
+        let has_gap = match saved_genesis {
+            // A missing mount of the ledger explains why the replicas are ahead of it.
+            None if snapshot.is_some() || step.is_ok() || old_release == Release::V0_1 => {
+                self.check_rounds(snapshot, old_release, &aggregators, &opener, options)
+                    .await?
+            }
+            _ => false,
+        };
+        let has_models = self.choose_has_models(options, old_release, snapshot)?;
+        if !needs_new_task && requested_task != self.trust.task {
+            return Err(ClusterError::InvalidOption(
+                "the task has another min_member_count or norm_bound; a migration cannot change them, unless it is from release 0.1.0".to_owned(),
+            ));
+        }
+        let step = step?;
+        if saved_genesis.is_none() && self.trust.task.version() != Version::V1 {
+            self.read_owner_keys(&options.owner_key_files)?;
+        }
 
         let writes = &mut WriteReporter {
             observer: &mut observer,
             file_count: 0,
         };
-        let mut waiting_stores = match &step {
+        let waiting_stores = match &step {
             StorageStep::Migrate(map) => self.label_stores(map, &opener, writes).await?,
             _ => BTreeMap::new(),
         };
-        let plan = step.build_plan();
-        if let Some(plan) = &plan {
-            let needs_format = matches!(step, StorageStep::Format(_));
-            self.convert_aggregators(&aggregators, plan, needs_format, writes)?;
-        }
         let old_trust = self.trust.clone();
         if needs_new_task {
             let task = choose_first_round(&requested_task, snapshot, has_gap)?;
-            self.upgrade_from_0_1(task, &binary, writes)?;
-        } else if old_release != Release::Current || self.has_incompatible_enclave_binary() {
-            // A replica's directory can also come back from a backup of an earlier release.
+            self.upgrade_from_0_1(task, writes)?;
+        }
+        let needs_permits = saved_genesis.is_none() || !(is_file_current || is_migrated);
+        if needs_permits {
+            // Results and sealed states name no measurement, and no earlier binary can join the log.
+            self.trust.measurements = vec![Digest::hash_bytes(&binary)];
+        }
+        let genesis = match saved_genesis {
+            Some(genesis) => genesis,
+            None => self.sign_genesis(
+                snapshot,
+                has_gap,
+                &self.read_owner_keys(&options.owner_key_files)?,
+                writes,
+            )?,
+        };
+        let plan = step.build_plan(&genesis);
+        if let Some(plan) = &plan {
+            let needs_format = matches!(step, StorageStep::Format(..));
+            self.convert_aggregators(&aggregators, plan, needs_format, writes)?;
+        }
+        // A replica's directory can also come back from a backup of an earlier release.
+        if old_release != Release::Current || self.has_incompatible_enclave_binary() {
             self.replace_enclave_binary(&binary, writes)?;
-            if old_release == Release::V0_1 {
-                self.report_permits(writes)?;
-            }
+        }
+        if needs_permits {
+            self.permit_genesis(&genesis, writes)?;
         }
         self.trust.has_models = Some(has_models);
         if writes.file_count > 0 || self.trust != old_trust {
@@ -181,42 +210,67 @@ impl Deployment {
         if let (StorageStep::Migrate(map), Some(snapshot)) = (&step, snapshot) {
             let waiting_ids = waiting_stores.keys().copied().collect();
             snapshot
-                .migrate_ledger(&*connection.ledger, &self.trust, map, &waiting_ids)
+                .migrate_ledger(
+                    &*connection.ledger,
+                    &self.trust,
+                    map,
+                    &genesis,
+                    &waiting_ids,
+                )
                 .await?;
             writes.report_write(MigrationWrite::Ledger)?;
         }
-        if matches!(step, StorageStep::Format(_)) {
+        if matches!(step, StorageStep::Format(..)) {
             // After a crash, `onesum up` does this.
             apply_pending_format(&aggregators.paths[0]).await?;
         }
-        if has_gap {
-            // The connection was configured before the aggregators' files were converted.
-            let (access, _key_file) = self.configure_access()?;
-            let (admin, owner_keys) = (Admin::connect(&access).await?, self.read_owner_keys(&[])?);
-            let recovery = self
-                .begin_epoch(&admin, &access, &owner_keys, None, None)
-                .await?;
-            for (id, address) in recovery.excluded_stores {
-                let reason = format!("{address}: it is outside the deployment's directory");
-                waiting_stores.entry(id).or_insert(reason);
-            }
-            self.trust.task = recovery.task;
-        }
+        let start = genesis::find_start(&genesis).expect("the request is a genesis");
         Ok(MigrationReport {
-            needs_recovery: has_gap && self.spec.topology.has_separate_hosts(),
             trust: self.trust,
+            gap: start.gap_start..start.first_round,
             old_release,
-            is_up_to_date: writes.file_count == 0 && !has_gap,
+            is_up_to_date: writes.file_count == 0,
             storage: plan.filter(|_| !matches!(step, StorageStep::Keep(_))),
             waiting_stores,
             absent_configs: aggregators.absent_paths,
-            has_empty_ledger: snapshot.is_none(),
         })
+    }
+
+    /// Returns whether the genesis must leave a gap, because rounds may have begun that have no outcome.
+    async fn check_rounds(
+        &self,
+        snapshot: Option<&LedgerSnapshot>,
+        old_release: Release,
+        aggregators: &AggregatorFiles,
+        opener: &VolumeOpener,
+        options: &MigrationOptions,
+    ) -> Result<bool, ClusterError> {
+        let unfinished_rounds = snapshot.and_then(|snapshot| self.find_unfinished_rounds(snapshot));
+        let mut refusal = unfinished_rounds.or(self.compare_with_replicas(snapshot)?);
+        if old_release == Release::V0_1
+            && (snapshot.is_some() || !aggregators.has_converted_config())
+        {
+            let addresses = self.list_version_1_stores(aggregators)?;
+            let progress = StoredProgress::read_from_stores(opener, &addresses).await?;
+            refusal = refusal.or(find_unconfirmed_round(snapshot, progress)?);
+        }
+        match refusal {
+            Some(error) if !options.abandons_unfinished_rounds => Err(error.into()),
+            Some(_) => Ok(true),
+            // From release 0.3 on, a task that never ran has the files of one that has lost every disk.
+            None => {
+                Ok(snapshot.is_none() && self.inspect_replica_states().iter().any(Option::is_none))
+            }
+        }
     }
 
     fn apply_task_options(&self, options: &MigrationOptions) -> Result<Task, ClusterError> {
         let current = self.trust.task.parameters();
-        let requested_task = Task::new(TaskParameters {
+        let build_task = match self.trust.task.version() {
+            Version::V1 | Version::V2 => legacy::build_task,
+            Version::V3 => Task::new,
+        };
+        let requested_task = build_task(TaskParameters {
             min_member_count: options.min_member_count.unwrap_or(current.min_member_count),
             norm_bound: options.norm_bound.or(current.norm_bound),
             ..current.clone()
@@ -265,7 +319,6 @@ impl Deployment {
         }
     }
 
-    /// The old measurement stays, so that the trust file equals the one from `onesum upgrade-enclave`.
     fn replace_enclave_binary(
         &mut self,
         binary: &[u8],

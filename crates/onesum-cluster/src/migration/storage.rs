@@ -13,6 +13,7 @@ use std::time::Duration;
 use onesum_admin::{PlannedStore, StoragePlan};
 use onesum_fs::ignore_not_found;
 use onesum_migrate::{ConversionError, LabelStatus, LedgerSnapshot, MapSources, label_store};
+use onesum_quorum::LinkRequest;
 use onesum_state::StateError;
 use onesum_state::ledger::read_map;
 use onesum_storage::{
@@ -38,8 +39,8 @@ const STORE_START_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) enum StorageStep {
     /// It labels the stores of this map, and writes the map to the ledger.
     Migrate(ClusterMap),
-    /// The deployment has never run, so its storage is formatted by this plan.
-    Format(StoragePlan),
+    /// The deployment has never run, so its storage is formatted with these stores and settings.
+    Format(BTreeMap<StoreId, StoreRecord>, TaskSettings),
     /// The ledger has this map already.
     Keep(ClusterMap),
     /// The ledger is empty, and no config needs a map.
@@ -47,10 +48,26 @@ pub(super) enum StorageStep {
 }
 
 impl StorageStep {
-    pub fn build_plan(&self) -> Option<StoragePlan> {
+    pub fn build_plan(&self, genesis: &LinkRequest) -> Option<StoragePlan> {
+        let (stores, settings) = self.get_contents()?;
+        let plan_store = |(&name, store): (&StoreId, &StoreRecord)| PlannedStore {
+            name,
+            address: store.address.clone(),
+            zone: store.zone.clone(),
+            is_archive: store.is_archive,
+        };
+        Some(StoragePlan {
+            round_seconds: settings.round_seconds,
+            retained_rounds: settings.retained_rounds,
+            genesis: genesis.clone(),
+            stores: stores.iter().map(plan_store).collect(),
+        })
+    }
+
+    fn get_contents(&self) -> Option<(&BTreeMap<StoreId, StoreRecord>, TaskSettings)> {
         match self {
-            Self::Migrate(map) | Self::Keep(map) => Some(build_plan(&map.stores, map.task)),
-            Self::Format(plan) => Some(plan.clone()),
+            Self::Migrate(map) | Self::Keep(map) => Some((&map.stores, map.task)),
+            Self::Format(stores, settings) => Some((stores, *settings)),
             Self::Skip => None,
         }
     }
@@ -127,7 +144,7 @@ impl Deployment {
                     self.require_empty_replicas()?;
                 }
                 let (stores, settings) = sources.plan_first_start(&self.trust.task).await?;
-                StorageStep::Format(build_plan(&stores, settings))
+                StorageStep::Format(stores, settings)
             }
             (Some(snapshot), _) if snapshot.is_migrated() => {
                 StorageStep::Keep(read_map(ledger).await?.ok_or(StateError::EmptyLedger)?)
@@ -140,12 +157,9 @@ impl Deployment {
             }
             (Some(_), _) => return Err(self.describe_missing_configs(aggregators)),
         };
-        let stores = step
-            .build_plan()
-            .map(|plan| plan.stores)
-            .unwrap_or_default();
         for (&id, address) in &options.declared_stores {
-            if !(stores.iter()).any(|store| store.name == id && store.address == *address) {
+            let store = step.get_contents().and_then(|(stores, _)| stores.get(&id));
+            if store.is_none_or(|store| store.address != *address) {
                 return Err(MigrationError::FinalMap(id).into());
             }
         }
@@ -226,19 +240,5 @@ impl Deployment {
             (node.host.build_url(node.port, true)).is_ok_and(|own| own.host() == url.host())
         });
         Some(node?.resolve_zone())
-    }
-}
-
-fn build_plan(stores: &BTreeMap<StoreId, StoreRecord>, settings: TaskSettings) -> StoragePlan {
-    let plan_store = |(&name, store): (&StoreId, &StoreRecord)| PlannedStore {
-        name,
-        address: store.address.clone(),
-        zone: store.zone.clone(),
-        is_archive: store.is_archive,
-    };
-    StoragePlan {
-        round_seconds: settings.round_seconds,
-        retained_rounds: settings.retained_rounds,
-        stores: stores.iter().map(plan_store).collect(),
     }
 }

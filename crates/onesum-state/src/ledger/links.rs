@@ -18,8 +18,10 @@ use crate::error::{Result, StateError};
 
 /// The value of `head/links`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct LinkRecord {
+pub struct LinkRecord {
+    /// The verified links, or an earlier release's epochs.
     pub chain: EpochChain,
+    /// The request that the chain lacks.
     pub pending: Option<LinkRequest>,
 }
 

@@ -11,6 +11,7 @@ use onesum_cluster::{
 use onesum_storage::{StoreAddress, StoreId};
 
 use super::init::{ModelArguments, PolicyArguments};
+use super::recover::OwnerArguments;
 use crate::output::print_line;
 use crate::runtime;
 
@@ -23,7 +24,9 @@ pub struct Arguments {
     policy: PolicyArguments,
     #[command(flatten)]
     models: ModelArguments,
-    /// Declare the rounds that release 0.1.0 cannot finish a public gap; their receipts get no result
+    #[command(flatten)]
+    owners: OwnerArguments,
+    /// Declare the rounds that the old release cannot finish a public gap; their receipts get no result
     #[arg(long)]
     abandon_unfinished_rounds: bool,
     /// Use this volume for the store NAME, whatever the aggregators' files and the bindings say; repeat it for each store
@@ -43,6 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         norm_bound: arguments.policy.norm_bound,
         has_models: arguments.models.get_choice(),
         abandons_unfinished_rounds: arguments.abandon_unfinished_rounds,
+        owner_key_files: arguments.owners.key_files,
         declared_stores: arguments.stores.into_iter().collect(),
         ..MigrationOptions::default()
     };
@@ -113,10 +117,11 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         ))?;
     }
     let task = &report.trust.task;
-    if let Some(epoch) = task.epoch() {
+    let is_upgrade = report.old_release != Release::Current;
+    if is_upgrade && !report.gap.is_empty() {
         print_line(format_args!(
-            "The rounds from {} count as aborted, up to the new epoch's first.",
-            epoch.gap_start
+            "The rounds from {} count as aborted, up to the first of this release.",
+            report.gap.start
         ))?;
     }
     print_line(match report.trust.has_models {
@@ -132,42 +137,30 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
              `onesum init NEW_DIR --from DIR --schema COPY --base-port PORT`, and move the devices to it.",
         )?;
     }
-    let show_path = |name| directory.join(name).display().to_string();
-    let trust_path = show_path(layout::TRUST_FILE);
-    if matches!(report.old_release, Release::V0_2 | Release::V0_3) {
+    if is_upgrade {
         print_line(
-            "After the start, results wait for min_member_count devices, as after a reboot. If no replica's disk was reverted to a snapshot, `onesum confirm` ends that.",
+            "After the start, results may wait for min_member_count devices, as after a reboot. If no replica's disk was reverted to a snapshot, `onesum confirm` ends that.\n\
+             Delete every backup and snapshot of an enclave-N/data: each holds the old keys of all replicas.",
         )?;
     }
+    let trust_path = directory.join(layout::TRUST_FILE).display().to_string();
+    let start = format!(
+        "Start every node. Uploads continue in round {}, once all four replicas are up.",
+        report.gap.end
+    );
     print_line(match report.old_release {
-        Release::V0_1 => format!(
-            "{} Start every node, and give {trust_path} to every device.\n\
-             Delete every backup and snapshot of an enclave-N/data: release 0.1.0 could release its rounds again.",
-            match report.needs_recovery {
-                true => "Uploads continue only after `onesum recover`, once the nodes are up."
-                    .to_owned(),
-                false => format!(
-                    "Uploads continue in round {}, once all four replicas are up.",
-                    task.parameters().first_round
-                ),
-            }
-        ),
-        _ if report.needs_recovery => format!(
-            "Start every node, run `onesum recover`, and give {trust_path} to every device."
-        ),
-        Release::V0_2 => {
-            format!("Start every node; the open round goes on. Give {trust_path} to every device.")
+        Release::V0_1 => {
+            format!("{start} Every device needs this release's client and {trust_path}.")
         }
-        Release::V0_3 if report.has_empty_ledger => format!(
-            "The task has never run. Start every node, run `onesum recover`, and give {trust_path} to every device."
-        ),
-        Release::V0_3 | Release::V0_4 => format!(
-            "Start every node; the open round goes on. Devices need {trust_path}, unless they have the trust file from `onesum upgrade-enclave`."
-        ),
+        Release::V0_2 | Release::V0_3 | Release::V0_4 => {
+            format!(
+                "{start} Every device needs this release's client, and may keep its trust file."
+            )
+        }
         Release::Current if report.is_up_to_date => format!(
             "{0} is up to date.\n\
              This command does not see separate hosts. If one has the enclave binary of an earlier release, run\n\
-             `onesum upgrade-enclave {0}` and `onesum upgrade-enclave {0} --activate`, which write its files again.",
+             `onesum upgrade-enclave {0} --activate`, which writes its files again.",
             directory.display()
         ),
         Release::Current => format!("Start every node, and give {trust_path} to every device."),
