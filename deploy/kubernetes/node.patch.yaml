@@ -15,7 +15,7 @@ spec:
         runAsUser: 10001
         runAsGroup: 10001
         fsGroup: 10001
-        # `Always` would make every key group-readable, and each start of a replica that of a new host.
+        # `Always` would make every key group-readable.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile:
           type: RuntimeDefault
