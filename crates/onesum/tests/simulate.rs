@@ -61,7 +61,9 @@ downloads = { member_share = 0.02, window_share = 0.0 }
 wrong_key_share = 0.01
 flipped_bit_share = 0.01
 wrong_commitment_share = 0.01
-wrong_hash_share = 0.01
+wrong_opening_share = 0.01
+wrong_seed_share = 0.01
+damaged_envelope_share = 0.01
 oversized_noise_share = 0.01
 oversized_norm_share = 0.01
 wrong_model_share = 0.01
@@ -196,7 +198,8 @@ fn run_faulty_phones(assignment: &str) -> Report {
     for round in &report.rounds {
         let mut faulty_counts = round.measures.traffic.behaviors.0.clone();
         faulty_counts.retain(|behavior, _| behavior.is_faulty());
-        assert_eq!(faulty_counts.len(), 7);
+        assert_eq!(faulty_counts.len(), 8);
+        assert!(round.measures.traffic.behaviors.0[&Behavior::DamagedEnvelope] > 0);
         assert_eq!(round.measures.traffic.rejected.0, faulty_counts);
         assert_eq!(
             u64::from(round.member_count),
@@ -227,7 +230,17 @@ async fn a_round_publishes_with_one_replica_down() {
 }
 
 #[tokio::test]
-async fn corrupted_validation_replies_refuse_no_honest_phone() {
+async fn six_replicas_publish_with_one_down_and_one_lying() {
+    let _permit = cores::reserve_cores().await;
+    let report = run_faulty_phones(
+        "cluster.replica_count=6 --set faults.down_replica=1 --set faults.corrupted_replica=4",
+    );
+    assert!(report.corruption.unwrap().detected_count > 0);
+    assert!((report.overall.measures.server.processes).contains_key("enclave-5"));
+}
+
+#[tokio::test]
+async fn a_lying_replica_refuses_no_honest_phone() {
     let _permit = cores::reserve_cores().await;
     let corruption = run_faulty_phones("faults.corrupted_replica=2")
         .corruption
