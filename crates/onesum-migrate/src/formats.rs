@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Digest, Document, RoundNumber, legacy};
 use onesum_state::ledger::{Batch, ProcessId, Retention};
-use onesum_storage::{HolderIds, StoreId};
+use onesum_storage::StoreId;
 
 macro_rules! define_document {
     ($type:ty, $name:expr, $magic:expr, $version:expr) => {
@@ -50,7 +50,7 @@ pub struct BatchV2 {
 
 define_document!(BatchV2, Batch::NAME, Batch::MAGIC, 2);
 
-type CheckpointV2 = (ProcessId, u64, Digest, HolderIds);
+type CheckpointV2 = (ProcessId, u64, Digest, [Option<u16>; 2]);
 
 /// `head/retention`.
 #[derive(BorshSerialize, BorshDeserialize)]
