@@ -294,25 +294,37 @@ async fn a_run_that_its_generator_limits_exits_with_code_5_and_counts_the_late_p
 
 #[tokio::test]
 async fn regenerated_bodies_get_receipts_from_a_cluster_on_the_base_port() {
+    run_slow_phones("generator.prove_ahead=false").await;
+}
+
+#[tokio::test]
+async fn uploads_of_floats_that_were_proved_ahead_get_receipts() {
+    run_slow_phones(
+        "generator.prove_ahead=true --set assign_models=true --set cluster.float_level=2 --set cluster.dimension=1_800_001",
+    )
+    .await;
+}
+
+async fn run_slow_phones(assignment: &str) {
     let _permit = cores::reserve_cores().await;
     let (directory, ports) = (create_directory(), PortReservation::acquire().unwrap());
-    // A body of 0.6 MB takes over 20 s, so it has two windows.
+    // A body of over 5.2 MB takes over 20 s, so it has two windows.
     let scenario = r#"
         phone_count = 8
         expected_outcome = "aborted"
-        cluster = { dimension = 62_000, round_seconds = 3600, close_rounds = true, directory = "cluster" }
+        cluster = { dimension = 800_000, round_seconds = 3600, close_rounds = true, directory = "cluster" }
         arrivals = { stampede_share = 1.0, burst_seconds = 0.0 }
-        links = { median_uplink_mbit_s = 0.22, sigma = 0.0 }
+        links = { median_uplink_mbit_s = 2.0, sigma = 0.0 }
         retries.broken_connection_share = 0.5
         downloads.member_share = 0.0
         generator = { reuse_segments = true, unmodified_share = 0.0 }
     "#;
     fs::write(directory.path().join("slow.toml"), scenario).unwrap();
     let base_port = ports.get_base_port();
-    let arguments = format!("slow.toml --report report.json --set cluster.base_port={base_port}");
+    let arguments = format!("slow.toml --report report.json --set cluster.base_port={base_port} --set {assignment}");
     assert_exit_code(start_simulate(directory.path(), &arguments), 0);
     let report = read_report(directory.path());
-    assert!(report.task.upload_bytes > 2 * (256 << 10));
+    assert!(report.task.upload_bytes > 5_200_000);
     assert_eq!(report.rounds[0].member_count, 8);
     let cluster = Cluster::open(&directory.path().join("cluster"), get_program().as_ref());
     assert_eq!(
