@@ -122,7 +122,7 @@ impl Injector {
 
     /// Acts as a reboot of the replica's host, without which its launcher discards an old state.
     fn erase_host_memory(&self, name: &str) -> Result<(), FaultError> {
-        let platform_keys = self.use_cluster(|cluster| cluster.get_trust().platform_keys);
+        let platform_keys = self.use_cluster(|cluster| cluster.get_trust().platform_keys.clone());
         for (index, platform_key) in platform_keys.iter().enumerate() {
             if format_replica_name(index) == name {
                 disk::empty_directory(&get_memory_directory(platform_key))?;

@@ -153,7 +153,7 @@ fn corrupt_reply(mut reply: Reply, reply_index: u64) -> Option<Reply> {
     match &mut reply {
         Reply::Batch(reply) => corrupt_vote(reply, reply_index, flip_bit),
         Reply::Envelopes(envelopes) => (envelopes.iter_mut().flatten()).for_each(|bytes| flip_bit(bytes)),
-        Reply::Key { replica_sum, .. } => flip_bit(replica_sum),
+        Reply::Key { replica_sum, .. } => flip_bit(&mut replica_sum.0),
         _ => return None,
     }
     Some(reply)

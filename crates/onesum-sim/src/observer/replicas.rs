@@ -121,7 +121,7 @@ impl Replicas {
     pub async fn call_recorded(&self, index: usize, round: RoundNumber, request: Request) -> Option<Reply> {
         let mut reply = self.call(index, &request).await?;
         if let Reply::Key { replica_sum, .. } = &mut reply {
-            *replica_sum = Vec::new();
+            replica_sum.0 = Vec::new();
         }
         self.record(index, round, request, reply.clone());
         Some(reply)

@@ -149,6 +149,7 @@ impl Preparer {
             round: self.round.number(),
             entry,
             model_digest: self.round.model_digest(),
+            upload_size: self.round.upload_size() as u64,
         };
         Prepared {
             upload: PreparedUpload {
