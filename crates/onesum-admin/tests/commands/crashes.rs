@@ -13,7 +13,7 @@ use onesum_admin::{
     ResultRetention,
 };
 use onesum_enclave::message::{Call, Request};
-use onesum_protocol::{DeviceId, Document, RoundNumber};
+use onesum_protocol::{DeviceId, Document};
 use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_storage::{Backend, ClusterId, ClusterMap, LedgerId, StoreId};
@@ -420,9 +420,9 @@ impl Crash {
         faults.inject_always(Fault::BlockBefore, move |call| {
             (crash.is_crash_point)(&call.kind) && !crash.begin_call()
         });
-        let links = (deployment.enclave.to_links())
+        let links = (deployment.enclave.to_links().into_iter())
             .map(|link| Arc::new(CrashingLink(link, self.clone())) as _);
-        deployment.connect_through(&faults, links)
+        deployment.connect_through(&faults, links.collect())
     }
 
     /// Returns whether the call takes effect.
@@ -441,7 +441,11 @@ struct CrashingLink(Arc<dyn ReplicaLink>, Arc<Crash>);
 impl ReplicaLink for CrashingLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
         let call = Call::from_bytes(&request).unwrap();
-        if matches!(call.request, Request::SwapLedgerMark { .. }) && !self.1.begin_call() {
+        let is_write = matches!(
+            call.request,
+            Request::SwapLedgerMark { .. } | Request::Log(onesum_log::Request::SignLink(_))
+        );
+        if is_write && !self.1.begin_call() {
             return pending().await;
         }
         self.0.send_request(request).await

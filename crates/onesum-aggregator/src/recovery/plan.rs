@@ -61,7 +61,7 @@ pub(super) fn plan_recovery(
 mod tests {
     use onesum_protocol::Entry;
     use onesum_protocol::testing::Fixture;
-    use onesum_quorum::testing::{build_entries, share_members};
+    use onesum_quorum::testing::share_members;
 
     use super::*;
 
@@ -77,7 +77,8 @@ mod tests {
         exclusion: Exclusion,
     ) -> (u64, u64, Vec<u64>) {
         let fixture = Fixture::new(1);
-        let entries = build_entries(&fixture, &fixture.derive_round(RoundNumber::FIRST), 0..3);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let entries = [0, 1, 2].map(|index| fixture.sign_cheap_entry(&round, index));
         let get_members =
             |round: RoundNumber| share_members(&entries[..if round.0 <= 3 { 2 } else { 0 }]);
         let build_watermark = |&(round, indexes, is_final): &(u64, &[usize], bool)| {

@@ -12,22 +12,19 @@ use onesum_storage::BlobName;
 use onesum_storage::CheckpointStore;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_until_async;
-use tokio::time::Instant;
 
 use super::harness::{Cluster, Phone, TestNode, crash, get_code};
 use super::store_faults::assert_round_stays_pending;
 
 /// Waits until a probe of `node` that starts after this call shows every replica as fully repaired.
 pub async fn wait_for_repair(node: &TestNode) {
-    let (probe, started_at) = (
-        node.state.upgrade().unwrap().replica_probe.clone(),
-        Instant::now(),
-    );
+    let probe = node.state.upgrade().unwrap().replica_probe.clone();
+    // The next report may be of a probe that has already started.
+    let earlier = probe.wait_for_report(probe.get_report().as_ref()).await;
+    probe.wait_for_report(Some(&earlier)).await;
     wait_until_async("every replica is repaired", async || {
         probe.get_report().is_some_and(|report| {
-            report.started_at > started_at
-                && (report.states.iter())
-                    .all(|state| state.as_ref().is_ok_and(|one| !one.needs_repair))
+            (report.states.iter()).all(|state| state.as_ref().is_ok_and(|one| !one.needs_repair))
         })
     })
     .await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onesum_admin::ConfigurationChange;
 use onesum_protocol::{Document, ModelDigest, RoundNumber, Signed};
 use onesum_quorum::LedgerMark;
-use onesum_state::ledger::{CommandHistory, Head, Lineage, keys};
+use onesum_state::ledger::{CommandHistory, Head, LedgerTrust, Lineage, keys};
 use onesum_state::recovery::LedgerSummary;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Backend, Ledger, Transaction};
@@ -45,16 +45,17 @@ async fn every_earlier_schedule_version_needs_a_migration() {
         .unwrap()
         .value)
         .to_vec();
-    for version in [1, 2, 3, 4, 5, 7] {
+    for version in [1, 2, 3, 4, 5, 6, 8] {
         schedule[4] = version;
         let put = Transaction::new().put(keys::SCHEDULE, schedule.clone());
         let _unconditional = cluster.ledger.commit(put).await.unwrap();
-        match Head::read(&cluster.ledger, &cluster.trust().task)
+        match Head::read(&cluster.ledger, &LedgerTrust::new(cluster.trust().clone()))
             .await
             .unwrap_err()
         {
             StateError::UnmigratedLedger if version < 6 => {}
-            StateError::CorruptRecord { .. } if version > 6 => {}
+            StateError::UnreleasedLedger if version == 6 => {}
+            StateError::CorruptRecord { .. } if version > 7 => {}
             error => panic!("version {version}: {error}"),
         }
     }

@@ -6,7 +6,7 @@ use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_state::ledger::{
     Batch, BatchFile, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord,
-    NewMembers, NodeRecord, ProcessId, RoundLog, build_ledger_start, keys, load_epochs,
+    LedgerTrust, NewMembers, NodeRecord, ProcessId, RoundLog, build_ledger_start, keys,
 };
 use onesum_storage::testing::{MemoryLedger, build_map};
 use onesum_storage::{Ledger, Transaction};
@@ -85,7 +85,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
     let original = MemoryLedger::new();
     let map = build_map(original.read_id().await.unwrap(), &["a", "b", "c"], 3);
-    let start = build_ledger_start(task, &map);
+    let start = build_ledger_start(task, &map, None);
     let _applied = original.commit(start).await.unwrap();
     let records = Transaction::new().put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
     let max_clients = task.parameters().max_clients;
@@ -99,8 +99,9 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
             let mutation = Transaction::new().put(&record.key, bytes);
             let _applied = ledger.commit(mutation).await.unwrap();
             let read = async {
-                let head = Head::read(&ledger, task).await?.unwrap();
-                load_epochs(&ledger, &fixture.trust).await?;
+                let head = Head::read(&ledger, &LedgerTrust::new(fixture.trust.clone()))
+                    .await?
+                    .unwrap();
                 assert!(head.pending_round() >= RoundNumber::FIRST);
                 RoundLog::read(&ledger, ROUND, max_clients).await.map(drop)
             };

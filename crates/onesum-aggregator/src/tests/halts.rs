@@ -1,7 +1,5 @@
 //! A certificate that the replicas lack or contradict halts the epoch, wherever it is found.
 
-use std::sync::Arc;
-
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
 use onesum_state::blobs::build_outcome_directory;

@@ -131,6 +131,6 @@ async fn the_loss_of_more_disks_than_a_quorum_can_spare_halts_the_task_until_a_r
         let round = cluster.fill_round(&node, 1).await[0].round;
         cluster.close_round().await;
         let next = cluster.fetch_outcome(&node, round).await;
-        next.verify_chain(&outcome).unwrap();
+        next.verify_chain(Some(&outcome)).unwrap();
     }
 }

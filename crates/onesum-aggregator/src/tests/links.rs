@@ -344,7 +344,7 @@ async fn a_roster_change_during_a_round_loses_no_receipt_and_restarts_no_node() 
         let outcome = cluster.assert_published(node, &phones).await;
         let link_digest = cluster.read_head().await.trust.task.link_digest();
         assert_eq!(Some(outcome.certificate().link_digest), link_digest);
-        outcome.verify_chain(&earlier).unwrap();
+        outcome.verify_chain(Some(&earlier)).unwrap();
         cluster.fetch_outcome(node, RoundNumber::FIRST).await;
         assert!(!fetch_status(node).await.has_pending_link);
     }

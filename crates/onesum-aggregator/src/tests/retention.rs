@@ -165,12 +165,12 @@ async fn a_backup_drops_the_boundary_of_a_forked_epoch() {
     let (mut cluster, directory) = (Cluster::new(1), tempfile::tempdir().unwrap());
     crash(cluster.start_node().await).await;
     let original = &cluster.enclave.fixture;
-    let fork = original.recover(None, RoundNumber(1_000_002));
+    let fork = original.recover(None, 1);
     let mut manifest = BackupManifest {
         epochs: fork.trust.task.to_chain(),
         ..BackupManifest::new(original.trust.task.digest())
     };
-    manifest.retention.first_retained_round = Some(RoundNumber(1_000_500));
+    manifest.retention.first_retained_round = Some(RoundNumber(1_000_000_500));
     let path = directory.path().join("backup.bin");
     std::fs::write(&path, manifest.encode_file()).unwrap();
     cluster.recover_task().await;
