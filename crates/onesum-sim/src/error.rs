@@ -21,7 +21,9 @@ pub enum SimulationError {
     MissingSetting(&'static str),
     #[error("a shard needs a running deployment and --start-round, the same for every shard")]
     UncoordinatedShard,
-    #[error("generator.prove_ahead cannot be used with --shard: one shard would start the round for all")]
+    #[error(
+        "generator.prove_ahead cannot be used with --shard: one shard would start the round for all"
+    )]
     ShardProvesAhead,
     #[error("the trust file has has_models = {has_models}; add --set assign_models={has_models}")]
     ModelsMismatch { has_models: bool },

@@ -96,8 +96,12 @@ impl Behavior {
         let is_unreadable = (phone_index / u32::from(seed_count)).is_multiple_of(2);
         Some(match self {
             Self::WrongSeedShare => UploadFault::WrongLinkShare { seed_index: index },
-            Self::DamagedEnvelope if is_unreadable => UploadFault::UnreadableEnvelope { replica_index: index },
-            Self::DamagedEnvelope => UploadFault::WrongSeed { replica_index: index },
+            Self::DamagedEnvelope if is_unreadable => UploadFault::UnreadableEnvelope {
+                replica_index: index,
+            },
+            Self::DamagedEnvelope => UploadFault::WrongSeed {
+                replica_index: index,
+            },
             _ => self.to_upload_fault()?,
         })
     }
@@ -323,7 +327,9 @@ impl PhonePlan {
             .find(is_enough)
             .unwrap_or(MAX_WINDOW_COUNT);
         // The two requests of a duplicate would discard each other's window.
-        (self.update_id.is_combined && self.has_regenerable_behavior() && self.behavior != Behavior::SendsDuplicate)
+        (self.update_id.is_combined
+            && self.has_regenerable_behavior()
+            && self.behavior != Behavior::SendsDuplicate)
             .then(|| upload_size.div_ceil(window_count as usize))
     }
 }

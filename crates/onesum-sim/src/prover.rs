@@ -42,7 +42,12 @@ impl AheadProver {
         let prove_upload = |plan: PhonePlan| {
             let (phone_index, shared) = (plan.phone_index, fleet.clone());
             let round = (round.clone()).with_model(derive_model(scenario, number, plan.behavior));
-            (fleet.workers).run(move || (phone_index, Preparer::new(shared, round, plan).prove_ahead()))
+            (fleet.workers).run(move || {
+                (
+                    phone_index,
+                    Preparer::new(shared, round, plan).prove_ahead(),
+                )
+            })
         };
         let uploads = HashMap::from_iter(join_all(plans.into_iter().map(prove_upload)).await);
         tracing::info!(
@@ -55,11 +60,12 @@ impl AheadProver {
         let has_started = |opening: &Opening| opening.round >= number && opening.has_model;
         let time_limit = scenario.generator.get_timeout();
         let polling = poller.wait_for(|opening| Some(opening).filter(has_started));
-        let opening = (timeout(time_limit, polling).await).map_err(|_| SimulationError::Timeout {
-            round: number,
-            awaited: "model",
-            timeout: time_limit,
-        })?;
+        let opening =
+            (timeout(time_limit, polling).await).map_err(|_| SimulationError::Timeout {
+                round: number,
+                awaited: "model",
+                timeout: time_limit,
+            })?;
         Ok((opening, uploads))
     }
 }

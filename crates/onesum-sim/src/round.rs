@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::panic::resume_unwind;
-use std::sync::atomic::Ordering;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use onesum_client::{Client, Wait};
 use onesum_protocol::{Hashable, Verdict};
@@ -92,7 +92,11 @@ impl RoundRunner {
     ) -> Result<FinishedRound, SimulationError> {
         let (round, fleet) = (opening.round, &self.fleet);
         let (opening, proved_uploads) = match &self.prover {
-            Some(prover) => prover.start_round(fleet, &self.observer, &self.poller, round).await?,
+            Some(prover) => {
+                prover
+                    .start_round(fleet, &self.observer, &self.poller, round)
+                    .await?
+            }
             None => (opening, HashMap::new()),
         };
         tracing::info!(

@@ -207,7 +207,13 @@ impl Target {
                 .min_member_count
                 .unwrap_or(defaults.min_member_count),
             norm_bound: settings.norm_bound,
-            value_type: (settings.float_level).map_or(ValueType::Integers, |level| ValueType::Floats { level, scalar_count: 1, scalar_bound: 1 }),
+            value_type: (settings.float_level).map_or(ValueType::Integers, |level| {
+                ValueType::Floats {
+                    level,
+                    scalar_count: 1,
+                    scalar_bound: 1,
+                }
+            }),
             replica_count: settings.replica_count.unwrap_or(defaults.replica_count),
             has_models: Some(scenario.assign_models),
             round_seconds: settings.round_seconds.unwrap_or(defaults.round_seconds),

@@ -321,7 +321,9 @@ async fn run_slow_phones(assignment: &str) {
     "#;
     fs::write(directory.path().join("slow.toml"), scenario).unwrap();
     let base_port = ports.get_base_port();
-    let arguments = format!("slow.toml --report report.json --set cluster.base_port={base_port} --set {assignment}");
+    let arguments = format!(
+        "slow.toml --report report.json --set cluster.base_port={base_port} --set {assignment}"
+    );
     assert_exit_code(start_simulate(directory.path(), &arguments), 0);
     let report = read_report(directory.path());
     assert!(report.task.upload_bytes > 5_200_000);

@@ -49,35 +49,59 @@ impl AckEvidence {
         match (request, reply) {
             (Request::CastVote { .. }, Reply::Vote(_)) => state.votes.insert(ack),
             (Request::HoldLock(_), Reply::Vote(_)) => state.holds.insert(ack),
-            (Request::SignState(_), Reply::StateVote(_)) => state.decided.insert(ack.command_digest),
+            (Request::SignState(_), Reply::StateVote(_)) => {
+                state.decided.insert(ack.command_digest)
+            }
             _ => false,
         };
     }
 
     /// A replica in `reverted_indexes` may have forgotten its votes, and counts as the hostile one.
-    pub fn list_violations(&self, quorum_size: usize, reverted_indexes: &BTreeSet<u8>) -> Vec<Violation> {
+    pub fn list_violations(
+        &self,
+        quorum_size: usize,
+        reverted_indexes: &BTreeSet<u8>,
+    ) -> Vec<Violation> {
         let mut violations = Vec::new();
         for state in self.0.values() {
             let mut report = |detail: String| {
                 let (promise, round) = state.subject.unzip();
-                violations.push(Violation::new(promise.unwrap_or(Promise::P6), round, detail));
+                violations.push(Violation::new(
+                    promise.unwrap_or(Promise::P6),
+                    round,
+                    detail,
+                ));
             };
             for vote in &state.votes {
                 let index = vote.replica_index;
                 if reverted_indexes.contains(&index) {
                     continue;
                 }
-                let conflicts = |own: &&Ack| own.replica_index == index && own.command_digest != vote.command_digest;
-                if (state.votes.range(..vote).filter(conflicts)).any(|own| own.ballot_number == vote.ballot_number) {
-                    report(format!("replica {index} voted for two commands in one ballot"));
+                let conflicts = |own: &&Ack| {
+                    own.replica_index == index && own.command_digest != vote.command_digest
+                };
+                if (state.votes.range(..vote).filter(conflicts))
+                    .any(|own| own.ballot_number == vote.ballot_number)
+                {
+                    report(format!(
+                        "replica {index} voted for two commands in one ballot"
+                    ));
                 }
-                let is_binding = |own: &Ack| own.ballot_number < vote.ballot_number && count_signers(own, &state.holds) >= quorum_size;
+                let is_binding = |own: &Ack| {
+                    own.ballot_number < vote.ballot_number
+                        && count_signers(own, &state.holds) >= quorum_size
+                };
                 if state.holds.iter().filter(conflicts).any(is_binding) {
-                    report(format!("replica {index} voted against a lock that a quorum held"));
+                    report(format!(
+                        "replica {index} voted against a lock that a quorum held"
+                    ));
                 }
             }
             if state.decided.len() > 1 {
-                report(format!("{} commands were decided on one state", state.decided.len()));
+                report(format!(
+                    "{} commands were decided on one state",
+                    state.decided.len()
+                ));
             }
         }
         violations
@@ -87,7 +111,12 @@ impl AckEvidence {
 /// Returns the proposal that `request` asks a replica to acknowledge or to apply.
 pub(super) fn find_proposal(request: &Request) -> Option<Proposal> {
     match request {
-        Request::CastVote { state_digest, ballot, command, .. } => Some(Proposal {
+        Request::CastVote {
+            state_digest,
+            ballot,
+            command,
+            ..
+        } => Some(Proposal {
             state_digest: *state_digest,
             ballot_number: ballot.number,
             command: command.clone(),
@@ -109,7 +138,10 @@ pub(super) fn find_subject(command: &Command) -> Option<(Promise, RoundNumber)> 
 
 fn count_signers(ack: &Ack, acks: &BTreeSet<Ack>) -> usize {
     let to_proposal = |ack: &Ack| (ack.ballot_number, ack.command_digest);
-    (acks.iter().filter(|other| to_proposal(other) == to_proposal(ack))).count()
+    (acks
+        .iter()
+        .filter(|other| to_proposal(other) == to_proposal(ack)))
+    .count()
 }
 
 #[cfg(test)]
@@ -128,7 +160,8 @@ mod tests {
 
     fn list_details(state: StateAcks, reverted_indexes: &[u8]) -> Vec<String> {
         let evidence = AckEvidence([(Digest::default(), state)].into());
-        let violations = evidence.list_violations(QUORUM_SIZE, &reverted_indexes.iter().copied().collect());
+        let violations =
+            evidence.list_violations(QUORUM_SIZE, &reverted_indexes.iter().copied().collect());
         (violations.into_iter().map(|violation| violation.detail)).collect()
     }
 
@@ -146,7 +179,9 @@ mod tests {
     #[test]
     fn a_held_lock_binds_later_ballots_to_its_command() {
         let build_state = |holder_count, votes: &[Ack]| StateAcks {
-            holds: (0..holder_count).map(|index| build_ack(index, 1, 1)).collect(),
+            holds: (0..holder_count)
+                .map(|index| build_ack(index, 1, 1))
+                .collect(),
             votes: votes.iter().copied().collect(),
             ..StateAcks::default()
         };
@@ -164,6 +199,9 @@ mod tests {
             decided: [Digest([1; 32]), Digest([2; 32])].into(),
             ..StateAcks::default()
         };
-        assert_eq!(list_details(state, &[0, 1, 2, 3]), ["2 commands were decided on one state"]);
+        assert_eq!(
+            list_details(state, &[0, 1, 2, 3]),
+            ["2 commands were decided on one state"]
+        );
     }
 }

@@ -136,7 +136,10 @@ impl Checker {
             self.report.add_violations(evidence.take_violations());
         }
         let quorum_size = self.task.replica_set().quorum_size();
-        (self.report).add_violations(self.acks.list_violations(quorum_size, &self.reverted_indexes));
+        (self.report).add_violations(
+            self.acks
+                .list_violations(quorum_size, &self.reverted_indexes),
+        );
         if let Some((round, retained_rounds)) = self.last_expired_round.zip(self.retained_rounds)
             && round.advance_by(retained_rounds) >= self.last_open_round
         {
@@ -192,15 +195,20 @@ impl Checker {
     }
 
     fn add_replica_exchange(&mut self, exchange: &ReplicaExchange) {
-        if let (ReplicaRequest::Log(request), ReplicaReply::Log(Response(Ok(reply)))) = (&exchange.request, &exchange.reply) {
+        if let (ReplicaRequest::Log(request), ReplicaReply::Log(Response(Ok(reply)))) =
+            (&exchange.request, &exchange.reply)
+        {
             (self.acks).add_exchange(exchange.replica_index, request, reply);
             if let LogReply::State(Some(state)) = reply {
                 self.add_state(state);
             }
         }
         let round = match &exchange.request {
-            ReplicaRequest::DescribeRelease { round, .. } | ReplicaRequest::ReleaseKey { round, .. } => Some(*round),
-            ReplicaRequest::Log(request) => find_proposal(request).and_then(|proposal| Some(find_subject(&proposal.command)?.1)),
+            ReplicaRequest::DescribeRelease { round, .. }
+            | ReplicaRequest::ReleaseKey { round, .. } => Some(*round),
+            ReplicaRequest::Log(request) => {
+                find_proposal(request).and_then(|proposal| Some(find_subject(&proposal.command)?.1))
+            }
             _ => None,
         };
         if let Some(round) = round {
@@ -212,9 +220,12 @@ impl Checker {
     fn add_state(&mut self, certified: &CertifiedState) {
         let task_id = self.task.id();
         if let Some(certificate) = certified.outcomes.get(&task_id) {
-            get_evidence(&mut self.rounds, certificate.statement.round()).add_certificate(certificate, &self.task);
+            get_evidence(&mut self.rounds, certificate.statement.round())
+                .add_certificate(certificate, &self.task);
         }
-        if let Some(release) = (certified.state.tasks.get(&task_id)).and_then(|task| task.release.flatten()) {
+        if let Some(release) =
+            (certified.state.tasks.get(&task_id)).and_then(|task| task.release.flatten())
+        {
             get_evidence(&mut self.rounds, release.descriptor.round).add_decided_release(&release);
         }
     }

@@ -96,7 +96,12 @@ impl Coverage {
             Event::Observation(observation) => self.count_exchange(&observation.exchange),
             Event::Replica(exchange) => match &exchange.request {
                 ReplicaRequest::Log(LogRequest::CastVote { command, .. }) => match command {
-                    Command::Release { release: Some(release), .. } if release.members.count < task.parameters().min_member_count => self.floor_request_count += 1,
+                    Command::Release {
+                        release: Some(release),
+                        ..
+                    } if release.members.count < task.parameters().min_member_count => {
+                        self.floor_request_count += 1
+                    }
                     _ => self.second_vote_request_count += 1,
                 },
                 ReplicaRequest::ReleaseKey { .. } => self.key_request_count += 1,

@@ -118,16 +118,28 @@ impl RoundEvidence {
                 (self.unmasked_row_digests).push(Digest(compute_row_sums_digest(row_sums)));
             }
             (ReplicaRequest::Log(LogRequest::CastVote { command, .. }), _) => match command {
-                Command::Release { release: Some(release), .. } if is_granted => self.check_floor(release, task),
-                Command::Outcome { outcome, .. } => self.outcome_requests.push((**outcome, is_granted)),
+                Command::Release {
+                    release: Some(release),
+                    ..
+                } if is_granted => self.check_floor(release, task),
+                Command::Outcome { outcome, .. } => {
+                    self.outcome_requests.push((**outcome, is_granted))
+                }
                 _ => {}
             },
             (ReplicaRequest::Log(LogRequest::SignState(confirmation)), _) if is_granted => {
                 match &confirmation.proposal.command {
-                    Command::Release { release: Some(release), .. } => self.add_decided_release(release),
+                    Command::Release {
+                        release: Some(release),
+                        ..
+                    } => self.add_decided_release(release),
                     Command::Outcome { outcome, .. } => {
                         let quorum_size = task.replica_set().quorum_size();
-                        (self.outcomes).add_votes(&**outcome, [exchange.replica_index], quorum_size);
+                        (self.outcomes).add_votes(
+                            &**outcome,
+                            [exchange.replica_index],
+                            quorum_size,
+                        );
                         keep_earliest(&mut self.first_outcome_vote, exchange.end);
                     }
                     _ => {}
@@ -216,14 +228,30 @@ impl RoundEvidence {
                 .partition(|release| outcome.is_consistent_with(Some(release)));
             for release in unnamed {
                 let count = release.members.count;
-                let detail = format!("a release of {count} members was decided, which the outcome does not name");
+                let detail = format!(
+                    "a release of {count} members was decided, which the outcome does not name"
+                );
                 self.report(Promise::P3, detail);
             }
             // An abort does not name its release's rows, so the history may lack them.
-            let has_unknown_rows = named.is_empty() && matches!(outcome.verdict, Verdict::Aborted { released: Some(_), .. });
-            let is_named = |digest: &Digest| named.iter().any(|release| release.row_sums_digest == *digest);
+            let has_unknown_rows = named.is_empty()
+                && matches!(
+                    outcome.verdict,
+                    Verdict::Aborted {
+                        released: Some(_),
+                        ..
+                    }
+                );
+            let is_named = |digest: &Digest| {
+                named
+                    .iter()
+                    .any(|release| release.row_sums_digest == *digest)
+            };
             if !has_unknown_rows && !self.unmasked_row_digests.iter().all(is_named) {
-                self.report(Promise::P3, "a replica gave out the key of a second set, which the outcome does not name");
+                self.report(
+                    Promise::P3,
+                    "a replica gave out the key of a second set, which the outcome does not name",
+                );
             }
         }
         if !self.unmasked_row_digests.is_sorted_by(Digest::eq) {
@@ -248,7 +276,8 @@ impl RoundEvidence {
     fn list_hidden_release_requests(&self) -> impl Iterator<Item = bool> {
         let is_released = !self.decided_releases.is_empty();
         (self.outcome_requests.iter()).filter_map(move |(outcome, is_granted)| {
-            (is_released && matches!(outcome.verdict, Verdict::Aborted { released: None, .. })).then_some(*is_granted)
+            (is_released && matches!(outcome.verdict, Verdict::Aborted { released: None, .. }))
+                .then_some(*is_granted)
         })
     }
 

@@ -6,18 +6,18 @@ use onesum_enclave::message::Refusal;
 use onesum_log::{Ballot, Command, Request as LogRequest};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    AbortReason, Certificate, Digest, Document, Hashable, MemberList, ModelDigest, Outcome,
-    Linked, Submission, Verdict, Vote, prepare_submission,
+    AbortReason, Certificate, Digest, Document, Hashable, Linked, MemberList, ModelDigest, Outcome,
+    Submission, Verdict, Vote, prepare_submission,
 };
 use rayon::prelude::*;
 
 use super::*;
-use crate::{Behavior, derive_update};
 use crate::history::{
     AttemptResult, DiskScan, DocumentKind, Exchange, PhoneRecord, Request, RunEnd, ServedDocument,
     Timestamp, UploadProgress,
 };
 use crate::population::Population;
+use crate::{Behavior, derive_update};
 
 const PHONE_COUNT: usize = 1_001;
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -95,8 +95,10 @@ impl RoundScript {
                 let round = COHORT.fixture.derive_round(ROUND);
                 let update = [derive_update(&COHORT.scenario, round.task(), ROUND, 0)[0] ^ 1];
                 let population = Population::new(COHORT.fixture.enrolment_key.clone(), 0);
-                let (device, mut submissions) = (population.derive_device(0), COHORT.submissions.clone());
-                submissions[0] = prepare_submission(&round, &device, &update, &mut rand::rng()).unwrap();
+                let (device, mut submissions) =
+                    (population.derive_device(0), COHORT.submissions.clone());
+                submissions[0] =
+                    prepare_submission(&round, &device, &update, &mut rand::rng()).unwrap();
                 publish_sum(&submissions)
             }
             PHONE_COUNT => FULL_RESULT.clone(),
@@ -293,9 +295,22 @@ fn a_certified_result_that_does_not_open_its_commitments_fails() {
 #[test]
 fn the_key_of_another_set_fails() {
     let task_id = COHORT.fixture.trust.task.id();
-    let reply = ReplicaReply::Key { replica_sum: Vec::new(), row_sums: vec![0; 32] };
-    let event = build_replica_exchange(ReplicaRequest::ReleaseKey { task_id, round: ROUND }, reply);
-    assert_violation(extend_history(event), Promise::P3, "the key of a second set");
+    let reply = ReplicaReply::Key {
+        replica_sum: onesum_protocol::ReleasedKey(Vec::new()),
+        row_sums: vec![0; 32],
+    };
+    let event = build_replica_exchange(
+        ReplicaRequest::ReleaseKey {
+            task_id,
+            round: ROUND,
+        },
+        reply,
+    );
+    assert_violation(
+        extend_history(event),
+        Promise::P3,
+        "the key of a second set",
+    );
 }
 
 #[test]
@@ -343,7 +358,9 @@ fn the_same_outcome_with_other_votes_fails() {
             &COHORT.fixture.voting_keys[usize::from(index)],
         )
     });
-    let bytes = Certificate::assemble(outcome, link_digest, votes, 3).unwrap().to_bytes();
+    let bytes = Certificate::assemble(outcome, link_digest, votes, 3)
+        .unwrap()
+        .to_bytes();
     assert_violation(
         extend_history(build_document(DocumentKind::Outcome, bytes)),
         Promise::P6,
@@ -521,8 +538,8 @@ fn a_vote_for_an_abort_that_hides_the_release_fails() {
         reason: AbortReason::StorageLost,
         released: None,
     };
-    let [refused, granted] = [false, true]
-        .map(|is_granted| extend_history(build_vote_exchange(outcome, is_granted)));
+    let [refused, granted] =
+        [false, true].map(|is_granted| extend_history(build_vote_exchange(outcome, is_granted)));
     let report = check_events(refused);
     assert_eq!(
         (

@@ -13,7 +13,12 @@ pub(super) struct VoteTally {
 }
 
 impl VoteTally {
-    pub fn add_votes(&mut self, statement: &impl Hashable, signer_indexes: impl IntoIterator<Item = u8>, quorum_size: usize) {
+    pub fn add_votes(
+        &mut self,
+        statement: &impl Hashable,
+        signer_indexes: impl IntoIterator<Item = u8>,
+        quorum_size: usize,
+    ) {
         let voters = self.voters.entry(statement.digest()).or_default();
         voters.extend(signer_indexes);
         if voters.len() >= quorum_size {

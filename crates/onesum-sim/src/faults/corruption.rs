@@ -136,7 +136,9 @@ async fn relay_call(
     let mut reply =
         (proxy.link.send_request(request).await).map_err(|_| StatusCode::BAD_GATEWAY)?;
     let reply_index = proxy.corrupted_count.load(Ordering::Relaxed);
-    if let Some(corrupted) = (Reply::from_bytes(&reply.frame).ok()).and_then(|reply| corrupt_reply(reply, reply_index)) {
+    if let Some(corrupted) =
+        (Reply::from_bytes(&reply.frame).ok()).and_then(|reply| corrupt_reply(reply, reply_index))
+    {
         proxy.corrupted_count.fetch_add(1, Ordering::Relaxed);
         reply.frame = corrupted.to_bytes().into();
     }
@@ -152,7 +154,9 @@ fn corrupt_reply(mut reply: Reply, reply_index: u64) -> Option<Reply> {
     };
     match &mut reply {
         Reply::Batch(reply) => corrupt_vote(reply, reply_index, flip_bit),
-        Reply::Envelopes(envelopes) => (envelopes.iter_mut().flatten()).for_each(|bytes| flip_bit(bytes)),
+        Reply::Envelopes(envelopes) => {
+            (envelopes.iter_mut().flatten()).for_each(|bytes| flip_bit(bytes))
+        }
         Reply::Key { replica_sum, .. } => flip_bit(&mut replica_sum.0),
         _ => return None,
     }
@@ -168,6 +172,11 @@ fn corrupt_vote(reply: &mut BatchReply, reply_index: u64, mut flip_bit: impl FnM
             reply.rejections.retain(|&(index, _)| index != 0);
             reply.rejections.insert(0, (0, rejection));
         }
-        None => flip_bit(reply.row_sums.as_deref_mut().unwrap_or(&mut reply.link_digest.0)),
+        None => flip_bit(
+            reply
+                .row_sums
+                .as_deref_mut()
+                .unwrap_or(&mut reply.link_digest.0),
+        ),
     }
 }

@@ -87,10 +87,11 @@ impl Injector {
                 let copies = directories
                     .iter()
                     .filter(|directory| directory.join(path).exists());
-                let expected_count = match path.starts_with(CHECKPOINTS) || path.starts_with(BATCHES) {
-                    true => CHECKPOINT_COPY_COUNT,
-                    false => self.archive_store_count,
-                };
+                let expected_count =
+                    match path.starts_with(CHECKPOINTS) || path.starts_with(BATCHES) {
+                        true => CHECKPOINT_COPY_COUNT,
+                        false => self.archive_store_count,
+                    };
                 (1..expected_count).contains(&copies.count())
             });
             paths.is_empty().then_some(())

@@ -72,7 +72,10 @@ fn build_patterns(
     let mut patterns = Vec::new();
     for &round in rounds {
         for phone_index in 0..scenario.phone_count {
-            source.fill_start(PhonePlan::name_update(scenario, round, phone_index), &mut values);
+            source.fill_start(
+                PhonePlan::name_update(scenario, round, phone_index),
+                &mut values,
+            );
             patterns.extend([4, 6, 8].map(|width| {
                 let encode = |&value| i64::from(value).to_le_bytes().into_iter().take(width);
                 values.iter().flat_map(encode).collect()

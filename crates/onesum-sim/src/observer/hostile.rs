@@ -96,7 +96,8 @@ impl HostileObserver {
             else {
                 continue;
             };
-            let Some(target) = (known_state.as_ref()).and_then(|state| self.select_target(index, state))
+            let Some(target) =
+                (known_state.as_ref()).and_then(|state| self.select_target(index, state))
             else {
                 continue;
             };
@@ -141,7 +142,10 @@ impl HostileObserver {
 
     async fn request_small_release(&self, target: &Target<'_>) {
         let (index, round) = (target.index, target.round.number());
-        let members = (self.replicas.append_batches(index, round, MemberSet::default(), &[])).await;
+        let members = (self
+            .replicas
+            .append_batches(index, round, MemberSet::default(), &[]))
+        .await;
         if let Some(members) = members.filter(|members| members.count < self.get_floor()) {
             let release = self.describe_release(target, members).await;
             let release = release.unwrap_or(Release {
@@ -187,7 +191,8 @@ impl HostileObserver {
     async fn build_second_set(&self, target: &Target<'_>) -> Option<MemberSet> {
         let (index, round, replicas) = (target.index, target.round.number(), &self.replicas);
         let get_batch = |start| self.second_set.get_batch(replicas, &target.round, start);
-        let mut members = (replicas.append_batches(index, round, MemberSet::default(), &[])).await?;
+        let mut members =
+            (replicas.append_batches(index, round, MemberSet::default(), &[])).await?;
         let max_clients = self.fleet.trust.task.parameters().max_clients;
         if !(self.get_floor()..max_clients).contains(&members.count) {
             let request = Request::ResetEntries {
@@ -225,21 +230,33 @@ impl HostileObserver {
 
     async fn request_sums(&self, index: usize, round: RoundNumber) {
         let task_id = self.task_id;
-        (self.replicas.call_recorded(index, round, Request::ReleaseKey { task_id, round })).await;
+        (self
+            .replicas
+            .call_recorded(index, round, Request::ReleaseKey { task_id, round }))
+        .await;
     }
 
     /// Returns `None` if no quorum gives its seed shares. The vote is asked for nonetheless.
     async fn propose_abort(&self, target: &Target<'_>, released: Option<MemberSet>) -> Option<()> {
         let (task_id, round) = (self.task_id, target.round.number());
         let request = LogRequest::GetSeedShare { task_id, round };
-        let seed_shares = self.replicas.gather_votes(target.state, round, request).await;
+        let seed_shares = self
+            .replicas
+            .gather_votes(target.state, round, request)
+            .await;
         let has_shares = seed_shares.is_some();
         let verdict = Verdict::Aborted {
             reason: AbortReason::StorageLost,
             released,
         };
         let (previous_digest, members) = (target.task.last_outcome_digest, MemberSet::default());
-        let outcome = Outcome::new(&target.round, previous_digest, members, Digest::default(), verdict);
+        let outcome = Outcome::new(
+            &target.round,
+            previous_digest,
+            members,
+            Digest::default(),
+            verdict,
+        );
         let command = Command::Outcome {
             outcome: Box::new(outcome),
             seed_shares: seed_shares.unwrap_or_default(),
@@ -275,21 +292,35 @@ impl HostileObserver {
         (replicas.apply_decision(state, round, Confirmation { proposal, acks })).await
     }
 
-    async fn request_vote(&self, target: &Target<'_>, ballot: Ballot, command: Command) -> Option<Vote> {
+    async fn request_vote(
+        &self,
+        target: &Target<'_>,
+        ballot: Ballot,
+        command: Command,
+    ) -> Option<Vote> {
         let request = Request::Log(LogRequest::CastVote {
             state_digest: target.state.digest(),
             ballot,
             command,
             lock: None,
         });
-        match (self.replicas.call_recorded(target.index, target.round.number(), request)).await? {
+        match (self
+            .replicas
+            .call_recorded(target.index, target.round.number(), request))
+        .await?
+        {
             Reply::Log(onesum_log::Response(Ok(LogReply::Vote(vote)))) => Some(vote),
             _ => None,
         }
     }
 
     /// Returns a quorum's votes on `proposal`, once it has them.
-    fn add_vote(&self, state: &VerifiedState, proposal: &Proposal, vote: Vote) -> Option<Vec<Vote>> {
+    fn add_vote(
+        &self,
+        state: &VerifiedState,
+        proposal: &Proposal,
+        vote: Vote,
+    ) -> Option<Vec<Vote>> {
         let mut second_votes = self.second_votes.lock();
         let key = (state.digest(), Lock::to_ack(proposal).digest());
         let votes = second_votes.entry(key).or_default();

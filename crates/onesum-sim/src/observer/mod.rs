@@ -10,8 +10,8 @@ mod second_set;
 
 pub(crate) use self::disks::{list_cluster_files, scan_files};
 pub(crate) use self::hostile::HostileObserver;
-pub(crate) use self::replicas::resolve_tls;
 pub use self::log::EventLog;
 pub(crate) use self::log::PendingCheck;
 pub(crate) use self::public::PublicObserver;
 pub use self::reader::{FetchStatus, PublicReader};
+pub(crate) use self::replicas::resolve_tls;

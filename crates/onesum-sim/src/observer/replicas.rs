@@ -28,7 +28,11 @@ pub(super) struct Replicas {
 }
 
 impl Replicas {
-    pub fn connect(config_path: &Path, fleet: Arc<Fleet>, log: EventLog) -> Result<Self, SimulationError> {
+    pub fn connect(
+        config_path: &Path,
+        fleet: Arc<Fleet>,
+        log: EventLog,
+    ) -> Result<Self, SimulationError> {
         let config: AggregatorConfig = onesum_cluster::read_toml(config_path)?;
         let client = build_client(Some(&resolve_tls(&config, config_path)))
             .map_err(|error| SimulationError::from_file(config_path, error))?;
@@ -45,9 +49,14 @@ impl Replicas {
 
     /// Replaces `known` with the replica's state, and records that if it is new. Returns the nonce
     /// of the replica's start, or `None` if it does not answer or has no state.
-    pub async fn refresh_state(&self, index: usize, known: &mut Option<VerifiedState>) -> Option<Digest> {
+    pub async fn refresh_state(
+        &self,
+        index: usize,
+        known: &mut Option<VerifiedState>,
+    ) -> Option<Digest> {
         let challenge = Digest::default();
-        let Reply::Status(reply) = self.call(index, &Request::GetStatus { challenge }).await? else {
+        let Reply::Status(reply) = self.call(index, &Request::GetStatus { challenge }).await?
+        else {
             return None;
         };
         let state_digest = reply.status.statement.position?.state_digest;
@@ -58,7 +67,11 @@ impl Replicas {
                 return None;
             };
             let state = VerifiedState::verify(&self.fleet.trust.to_anchor().ok()?, state).ok()?;
-            let round = state.state().tasks.get(&self.fleet.trust.task.id())?.next_round;
+            let round = state
+                .state()
+                .tasks
+                .get(&self.fleet.trust.task.id())?
+                .next_round;
             self.record(index, round, request, state_reply);
             *known = Some(state);
         }
@@ -86,7 +99,12 @@ impl Replicas {
     }
 
     /// Asks every replica, and returns a quorum's votes.
-    pub async fn gather_votes(&self, state: &VerifiedState, round: RoundNumber, request: LogRequest) -> Option<Vec<Vote>> {
+    pub async fn gather_votes(
+        &self,
+        state: &VerifiedState,
+        round: RoundNumber,
+        request: LogRequest,
+    ) -> Option<Vec<Vote>> {
         let replies = self.broadcast(round, request).await;
         let votes = Vec::from_iter(replies.filter_map(|reply| match reply {
             LogReply::Vote(vote) => Some(vote),
@@ -96,9 +114,16 @@ impl Replicas {
     }
 
     /// Has the replicas certify and adopt the state after a decided command.
-    pub async fn apply_decision(&self, state: &VerifiedState, round: RoundNumber, confirmation: Confirmation) -> Option<()> {
+    pub async fn apply_decision(
+        &self,
+        state: &VerifiedState,
+        round: RoundNumber,
+        confirmation: Confirmation,
+    ) -> Option<()> {
         let successor = state.apply_command(&confirmation.proposal.command).ok()?;
-        let replies = self.broadcast(round, LogRequest::SignState(confirmation)).await;
+        let replies = self
+            .broadcast(round, LogRequest::SignState(confirmation))
+            .await;
         let votes = Vec::from_iter(replies.filter_map(|reply| match reply {
             LogReply::StateVote(vote) => Some(vote),
             _ => None,
@@ -109,7 +134,11 @@ impl Replicas {
     }
 
     /// Lists the replies that are no refusals, by ascending replica index.
-    async fn broadcast(&self, round: RoundNumber, request: LogRequest) -> impl Iterator<Item = LogReply> {
+    async fn broadcast(
+        &self,
+        round: RoundNumber,
+        request: LogRequest,
+    ) -> impl Iterator<Item = LogReply> {
         let call = |index| self.call_recorded(index, round, Request::Log(request.clone()));
         let replies = join_all((0..self.count()).map(call)).await;
         replies.into_iter().filter_map(|reply| match reply? {
@@ -118,7 +147,12 @@ impl Replicas {
         })
     }
 
-    pub async fn call_recorded(&self, index: usize, round: RoundNumber, request: Request) -> Option<Reply> {
+    pub async fn call_recorded(
+        &self,
+        index: usize,
+        round: RoundNumber,
+        request: Request,
+    ) -> Option<Reply> {
         let mut reply = self.call(index, &request).await?;
         if let Reply::Key { replica_sum, .. } = &mut reply {
             replica_sum.0 = Vec::new();

@@ -31,7 +31,12 @@ impl SecondSet {
 
     /// Returns the batch whose first member has `start_index`. The first has one member, and the
     /// others end at the task's floor. Returns `None` unless a quorum still signs for `round`.
-    pub async fn get_batch(&self, replicas: &Replicas, round: &Round, start_index: u32) -> Option<Arc<CertifiedBatch>> {
+    pub async fn get_batch(
+        &self,
+        replicas: &Replicas,
+        round: &Round,
+        start_index: u32,
+    ) -> Option<Arc<CertifiedBatch>> {
         let (digest, batches) = &mut *self.batches.lock().await;
         if std::mem::replace(digest, round.descriptor_digest()) != *digest {
             batches.clear();
@@ -39,7 +44,11 @@ impl SecondSet {
         if let Some(batch) = batches.get(&start_index) {
             return Some(batch.clone());
         }
-        let missing_count = round.task().parameters().min_member_count.checked_sub(start_index)?;
+        let missing_count = round
+            .task()
+            .parameters()
+            .min_member_count
+            .checked_sub(start_index)?;
         let member_count = match start_index {
             0 => 1,
             _ => MAX_BATCH_SIZE.min(missing_count as usize),
@@ -47,7 +56,9 @@ impl SecondSet {
         let round = fetch_round_keys(replicas, round).await?;
         let (enrolment_key, keyed_round) = (self.enrolment_key.clone(), round.clone());
         let prepare = move || prepare_prefixes(&keyed_round, &enrolment_key, member_count);
-        let prefixes = spawn_blocking(prepare).await.expect("a preparation does not panic")?;
+        let prefixes = spawn_blocking(prepare)
+            .await
+            .expect("a preparation does not panic")?;
         let batch = Arc::new(certify_batch(replicas, &round, &prefixes).await?);
         batches.insert(start_index, batch.clone());
         Some(batch)
@@ -60,18 +71,30 @@ async fn fetch_round_keys(replicas: &Replicas, round: &Round) -> Option<Round> {
         round: round.number(),
     };
     let fetch_key = async |index| match replicas.call(index, request).await? {
-        Reply::Descriptor { round_key, .. } => round_key?.verify(round.task(), round.descriptor()).ok(),
+        Reply::Descriptor { round_key, .. } => {
+            round_key?.verify(round.task(), round.descriptor()).ok()
+        }
         _ => None,
     };
     let keys = join_all((0..round.seed_count().into()).map(fetch_key)).await;
-    (keys.iter().flatten().count() >= round.quorum_size()).then(|| round.clone().with_round_keys(keys))
+    (keys.iter().flatten().count() >= round.quorum_size())
+        .then(|| round.clone().with_round_keys(keys))
 }
 
-fn prepare_prefixes(round: &Round, enrolment_key: &SigningKey, count: usize) -> Option<Vec<UploadPrefix>> {
+fn prepare_prefixes(
+    round: &Round,
+    enrolment_key: &SigningKey,
+    count: usize,
+) -> Option<Vec<UploadPrefix>> {
     let update = vec![0; round.task().parameters().dimension as usize];
     let prepare_prefix = |device| {
         let submission = prepare_submission(round, &device, &update, &mut rand::rng()).ok()?;
-        UploadPrefix::parse(round, &submission.entry, &submission.body[..round.body_offset()]).ok()
+        UploadPrefix::parse(
+            round,
+            &submission.entry,
+            &submission.body[..round.body_offset()],
+        )
+        .ok()
     };
     let devices = std::iter::repeat_with(|| Device::enroll(enrolment_key));
     (devices.filter(|device| round.is_selected(device.id())))
@@ -80,7 +103,11 @@ fn prepare_prefixes(round: &Round, enrolment_key: &SigningKey, count: usize) -> 
         .collect()
 }
 
-async fn certify_batch(replicas: &Replicas, round: &Round, prefixes: &[UploadPrefix]) -> Option<CertifiedBatch> {
+async fn certify_batch(
+    replicas: &Replicas,
+    round: &Round,
+    prefixes: &[UploadPrefix],
+) -> Option<CertifiedBatch> {
     let sign_batch = async |index: u8| {
         let request = Request::SignBatch {
             task_id: round.task().id(),

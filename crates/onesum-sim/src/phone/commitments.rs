@@ -44,15 +44,15 @@ impl UpdateCommitter {
             let choose_variant = |segment| id.choose_variant(segment);
             return action(&CommittedUpdate::from_pool(&self.pool, choose_variant));
         }
-        action(&commit_values(&self.table, &self.updates.generate_update(id)))
+        action(&commit_values(
+            &self.table,
+            &self.updates.generate_update(id),
+        ))
     }
 }
 
 /// Commits to an update of the table's task, whose last values are any scalars.
-fn commit_values<'a>(
-    table: &'a CommitmentTable,
-    update: &'a [i32],
-) -> CommittedUpdate<'a> {
+fn commit_values<'a>(table: &'a CommitmentTable, update: &'a [i32]) -> CommittedUpdate<'a> {
     let (values, scalars) = update.split_at(table.layout().dimension());
     CommittedUpdate::new(table, values, scalars, &rand::random())
         .expect("a generated update is within its bounds")

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{ClientError, ResultFiles, Wait, find_previous_round};
-use onesum_protocol::{AbortReason, Document, Receipt, Verdict, VerifiedOutcome, compute_max_result_size};
+use onesum_protocol::{
+    AbortReason, Document, Receipt, Verdict, VerifiedOutcome, compute_max_result_size,
+};
 use tokio::time::{Instant, timeout};
 
 use super::Phone;

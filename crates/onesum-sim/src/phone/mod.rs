@@ -30,8 +30,8 @@ use url::Url;
 
 pub(crate) use self::buffer::ChunkPool;
 pub(crate) use self::commitments::UpdateCommitter;
-pub(crate) use self::prepare::{Preparer, ProvedUpload};
 use self::link::{Link, Sender, Shape};
+pub(crate) use self::prepare::{Preparer, ProvedUpload};
 pub use self::recorder::Recorder;
 pub(crate) use self::recorder::{build_task_url, collect_body};
 use crate::Scenario;

@@ -179,7 +179,7 @@ impl Phone {
             });
         }
         let window_bytes = (self.plan.compute_window_bytes(upload_size))
-.filter(|_| fleet.is_regenerable(&self.plan));
+            .filter(|_| fleet.is_regenerable(&self.plan));
         let memory = BodyMemory::new(
             fleet.chunks.clone(),
             fleet.workers.clone(),

@@ -222,7 +222,10 @@ impl Scenario {
         if self.generator.prove_ahead && !(self.assign_models && self.generator.reuse_segments) {
             return Err(ScenarioError::ProveAhead);
         }
-        let replica_count = self.cluster.replica_count.unwrap_or(InitOptions::DEFAULT.replica_count);
+        let replica_count = self
+            .cluster
+            .replica_count
+            .unwrap_or(InitOptions::DEFAULT.replica_count);
         for (key, index) in [
             ("faults.down_replica", self.faults.down_replica),
             ("faults.corrupted_replica", self.faults.corrupted_replica),

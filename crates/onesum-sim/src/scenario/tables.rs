@@ -260,7 +260,8 @@ impl FaultyPhones {
             + self.flipped_bit_share
             + self.wrong_commitment_share
             + self.wrong_opening_share
- + self.wrong_seed_share + self.damaged_envelope_share
+            + self.wrong_seed_share
+            + self.damaged_envelope_share
             + self.oversized_noise_share
             + self.oversized_norm_share
             + self.wrong_model_share

@@ -177,9 +177,11 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
             .count()
     };
     wait_until_async("a replica has given out a key", async || {
-        let is_state_vote = |reply: &Reply| matches!(reply, Reply::Log(Response(Ok(LogReply::StateVote(_)))));
+        let is_state_vote =
+            |reply: &Reply| matches!(reply, Reply::Log(Response(Ok(LogReply::StateVote(_)))));
         // Three votes on each of the second release and the second outcome.
-        count_replies(|reply| matches!(reply, Reply::Key { .. })) > 0 && count_replies(is_state_vote) >= 6
+        count_replies(|reply| matches!(reply, Reply::Key { .. })) > 0
+            && count_replies(is_state_vote) >= 6
     })
     .await;
     cluster.start_all().unwrap();
