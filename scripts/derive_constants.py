@@ -160,7 +160,7 @@ def derive_generator(index: int) -> bytes:
 
 
 def check_generators(should_write: bool) -> None:
-    path = SOURCE_DIRECTORY / "generators.bin"
+    path = SOURCE_DIRECTORY / "group/generators.bin"
     expected = b"".join(map(derive_generator, range(GENERATOR_COUNT)))
     if should_write:
         path.write_bytes(expected)
@@ -177,7 +177,7 @@ def main() -> None:
     primes = list_primes(KEY_DEGREE)
     require(list(PRIMES) == primes, "layouts.py differs")
     check_prime_table("prime.rs", KEY_DEGREE)
-    check_prime_table("format3/ring.rs", 2 * KEY_DEGREE)
+    check_prime_table("ring.rs", 2 * KEY_DEGREE)
     check_rounding_error(primes, HASH_FRACTION_BITS, HASH_BITS)
     check_hash_bounds(primes)
     check_generators(arguments.write)

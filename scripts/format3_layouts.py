@@ -22,7 +22,9 @@ VECTORS_PATH = (
     Path(__file__).resolve().parent.parent / "test-vectors/format3-layouts.json"
 )
 
-MAX_PRIME_COUNTS = {16_384: 10, 32_768: 21}
+MAX_PRIME_COUNTS = {4_096: 2, 8_192: 5, 16_384: 10, 32_768: 21}
+MIN_ROOT_DEGREE = 16_384
+DEGREE_ALLOWANCE = 4_096
 ROW_LENGTHS = (32, 64, 128, 256, 512, 1_024, 2_048)
 TILE_LENGTH = 256
 PACKED_SCALAR_BITS = 250
@@ -58,8 +60,8 @@ def compute_ceiling_root(value: int) -> int:
 
 @cache
 def list_primes(degree: int) -> list[int]:
-    """Returns the largest primes below 2^30 that are 1 modulo 2 * degree."""
-    candidates = reversed(range(1, 1 << RESIDUE_BITS, 2 * degree))
+    """Returns the largest primes below 2^30 that are 1 modulo 2 * max(degree, 16384)."""
+    candidates = reversed(range(1, 1 << RESIDUE_BITS, 2 * max(degree, MIN_ROOT_DEGREE)))
     primes = (
         n
         for n in candidates
@@ -74,7 +76,7 @@ def compute_symbols_size(symbol_count: int) -> int:
 
 @dataclass(frozen=True)
 class Task:
-    """Integers have `value_bits`, floats have `level`, and noisy floats also `squared_radius`."""
+    """Integers have `value_bits`, floats have `level` and scalars, and noisy floats also `squared_radius`."""
 
     dimension: int
     max_clients: int = 40_000
@@ -82,6 +84,8 @@ class Task:
     norm_bound: int | None = None
     level: int | None = None
     squared_radius: int | None = None
+    scalar_count: int | None = None
+    scalar_bound: int | None = None
 
     def compute_run_bound(self, value_count: int) -> int:
         if self.value_bits:
@@ -111,13 +115,17 @@ class Packing:
             divide_up(task.dimension, degree) + self.scalar_run_count, slot_count
         )
         self.run_count = slot_count * self.block_count
-        self.values_per_run = divide_up(
-            task.dimension, self.run_count - self.scalar_run_count
+        self.values_per_run = max(
+            divide_up(task.dimension, self.run_count - self.scalar_run_count),
+            task.scalar_count or 0,
         )
         self.run_length = TILE_LENGTH * divide_up(self.values_per_run, TILE_LENGTH)
-        self.run_bound = task.compute_run_bound(self.values_per_run)
+        self.run_bound = task.compute_run_bound(
+            min(self.values_per_run, task.dimension)
+        )
+        self.max_bound = max(self.run_bound, task.scalar_bound or 0)
         self.noise_bound = isqrt(BINOMIAL_BITS // 4 * self.run_length) + 48
-        self.sum_bound = SLACK * task.max_clients * self.run_bound
+        self.sum_bound = SLACK * task.max_clients * self.max_bound
         self.commitment_slot_bits = (2 * self.sum_bound).bit_length()
         self.commitment_slot_count = PACKED_SCALAR_BITS // self.commitment_slot_bits
         carry_weight = (2 * self.sum_bound) ** 2 >> 2 * slot_bits
@@ -153,6 +161,7 @@ class Packing:
         max_length = min(self.run_length // 8, 4 * self.degree // self.run_count)
         return (
             self.syndrome_length <= (max_length if permits_carry_code else 0)
+            and self.values_per_run <= self.degree
             and self.commitment_slot_bits <= 63
             and self.prime_count > 0
         )
@@ -227,16 +236,17 @@ class Layout:
 
     def list_parameters(self) -> list[int]:
         packing, task = self.packing, self.packing.task
-        value_bits = task.value_bits or min(packing.run_bound.bit_length() + 1, 32)
+        value_bits = task.value_bits or min(packing.max_bound.bit_length() + 1, 32)
         return [
             task.dimension, value_bits, task.max_clients, packing.scalar_run_count, packing.degree,
             packing.prime_count, packing.slot_count, packing.slot_bits, packing.block_count,
             packing.values_per_run, packing.run_bound, packing.syndrome_length, self.row_length,
+            task.scalar_count or 0, task.scalar_bound or 0,
         ]  # fmt: skip
 
     def list_inequalities(self) -> dict[str, bool]:
         packing, client_count = self.packing, self.packing.task.max_clients
-        bound, noise_bound = packing.run_bound, packing.noise_bound
+        bound, noise_bound = packing.max_bound, packing.noise_bound
         radix, slot = 1 << packing.slot_bits, 1 << packing.commitment_slot_bits
         modulus = prod(list_primes(packing.degree)[: packing.prime_count])
         packed_bound = Fraction(bound * slot**packing.commitment_slot_count, slot - 1)
@@ -305,7 +315,19 @@ class Layout:
         }
 
 
-def select_layout(task: Task, degree: int, permits_carry_code: bool) -> Layout:
+def select_layout(task: Task, degree: int | None, permits_carry_code: bool) -> Layout:
+    """Without a `degree`, takes the smallest whose upload is within DEGREE_ALLOWANCE of the smallest."""
+    candidates = (
+        select_packing(task, other, permits_carry_code)
+        for other in MAX_PRIME_COUNTS
+        if degree in (None, other)
+    )
+    layouts = [layout for layout in candidates if layout]
+    max_size = min(map(Layout.compute_size, layouts)) + DEGREE_ALLOWANCE
+    return next(layout for layout in layouts if layout.compute_size() <= max_size)
+
+
+def select_packing(task: Task, degree: int, permits_carry_code: bool) -> Layout | None:
     """Returns the smallest upload's packing, with the longest rows that are within 1% of its size."""
     packings = (
         Packing(task, degree, slot_count, slot_bits)
@@ -320,7 +342,9 @@ def select_layout(task: Task, degree: int, permits_carry_code: bool) -> Layout:
         if packing.is_admissible(permits_carry_code)
         for row_length in ROW_LENGTHS
     )
-    smallest = min(layouts, key=Layout.compute_size)
+    smallest = min(layouts, key=Layout.compute_size, default=None)
+    if smallest is None:
+        return None
     variants = (
         replace(smallest, row_length=length) for length in reversed(ROW_LENGTHS)
     )
@@ -458,7 +482,7 @@ def require_all(subject: object, inequalities: dict[str, bool]) -> None:
 
 
 def build_vector(
-    task: Task, degree: int, permits_carry_code: bool
+    task: Task, degree: int | None, permits_carry_code: bool
 ) -> dict[str, object]:
     layout = select_layout(task, degree, permits_carry_code)
     require_all(layout.list_parameters(), layout.list_inequalities())
@@ -493,16 +517,17 @@ def main() -> None:
 
     ranges = (
         Task(0, value_bits=32),
-        Task(0, level=2),
-        Task(0, level=2, squared_radius=3_201),
+        Task(0, level=2, scalar_count=1, scalar_bound=274),
+        Task(0, level=2, squared_radius=3_201, scalar_count=3, scalar_bound=290),
     )
     other_ranges = (
         Task(0, value_bits=2),
         Task(0, value_bits=16, norm_bound=1),
         Task(0, value_bits=24, norm_bound=2**24),
-        Task(0, level=2**20),
+        Task(0, level=2**28, scalar_count=1, scalar_bound=1),
+        Task(0, level=1, scalar_count=2**15, scalar_bound=2**38),
     )
-    options = list(product(MAX_PRIME_COUNTS, (False, True)))
+    options = [(None, True), (None, False), (32_768, True)]
     vectors = [
         build_vector(replace(task, dimension=dimension), *option)
         for task, dimension, option in product(
@@ -523,7 +548,7 @@ def main() -> None:
     ]
     print(f"{len(vectors) + len(checked)} layouts satisfy every inequality")
 
-    text = "[\n" + ",\n".join(map(json.dumps, vectors + checked[::7])) + "\n]\n"
+    text = "[\n" + ",\n".join(map(json.dumps, vectors + checked[::5])) + "\n]\n"
     if should_write:
         VECTORS_PATH.write_text(text)
     require_all(VECTORS_PATH.name, {"is current": VECTORS_PATH.read_text() == text})

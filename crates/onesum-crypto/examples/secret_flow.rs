@@ -1,18 +1,13 @@
 //! Checks the compiled code of each role for uses of a secret that could leak it.
 //!
-//! It marks the seed, the update and the challenge as undefined for Valgrind's Memcheck, which then
+//! It marks the seeds, the update and the private weights as undefined for Valgrind's Memcheck, which then
 //! reports each branch, memory address and freed heap block that depends on them. It needs Linux on
-//! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command. The argument
-//! `format3` checks that format instead, with the command in `spec/upload-format-3.md`.
+//! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command.
 
 use std::alloc::{self, GlobalAlloc, System};
 use std::hint::black_box;
-use std::num::NonZeroUsize;
 
 use onesum_crypto::*;
-
-/// One with a single short block, and one that is clipped and has several blocks.
-const TASKS: [(usize, Option<u64>); 2] = [(1_000, None), (100_000, Some(1 << 31))];
 
 fn main() {
     assert!(
@@ -22,17 +17,7 @@ fn main() {
     testing::DECLASSIFIER.get_or_init(|| mark_public);
     testing::CLASSIFIER.get_or_init(|| mark_secret);
     for backend in Backend::list_supported() {
-        if std::env::args().any(|argument| argument == "format3") {
-            backend.run_scoped(check_format3);
-            continue;
-        }
-        for (dimension, norm_bound) in TASKS {
-            let report_count =
-                count_reports(|| backend.run_scoped(|| run_upload(dimension, norm_bound)));
-            let name = backend.name();
-            println!("{name}, {dimension} values: {report_count} reports");
-            assert_eq!(report_count, 0);
-        }
+        backend.run_scoped(check_roles);
     }
     println!("The next report is deliberate: it shows that a leak is detected.");
     let free_secret = || {
@@ -43,72 +28,24 @@ fn main() {
     assert_eq!(count_reports(free_secret), 1);
 }
 
-fn run_upload(dimension: usize, norm_bound: Option<u64>) {
-    // With narrower values, the range check branches once, on whether the whole update is valid.
-    let layout = Layout::new(dimension, 32, 65_535, norm_bound).expect("the layout is valid");
-    let round = RoundParameters::new(&layout, &[0; 32]);
-    let (mut values, mut seed, mut challenge_seed) = (vec![1 << 30; dimension], [1; 32], [2; 32]);
-    mark_secret(&mut values);
-    mark_secret(&mut seed);
-    mark_secret(&mut challenge_seed);
-
-    // As in an encoded update, the weight and an integer tensor are exempt from scaling.
-    let exact_ranges = [0..1, 500..502];
-    let is_clipped = ClippedUpdate::check(&layout, &values, &exact_ranges);
-    black_box(&is_clipped);
-    let update =
-        ClippedUpdate::new(&layout, &values, &exact_ranges, &seed).expect("the update is valid");
-    black_box((update.is_clipped(), update.derive_key_material(&seed, 0)));
-    let mut body = vec![0; layout.upload_size()];
-    let mut claim = prepare_upload(&round, b"", Seed::from_bytes(seed), &update, &mut body)
-        .expect("this seed needs no restart");
-    // The caller owns the update, and sends the rest.
-    mark_public(&mut values);
-    mark_public(&mut body);
-    mark_public(&mut claim.body_digest);
-
-    let mut validator = Validator::new(&Challenge::new(&round, &challenge_seed), b"", &claim);
-    validator.update(&body);
-    let header = validator.header().expect("the header is intact");
-    // The cache's entries have padding bytes, which Memcheck cannot distinguish from secrets.
-    let responder = std::mem::ManuallyDrop::new(Responder::new(NonZeroUsize::MIN));
-    let reply = responder
-        .answer_query(
-            &round,
-            b"",
-            &Seed::from_bytes(seed),
-            header,
-            &challenge_seed,
-        )
-        .expect("the tag is valid");
-    let upload = validator.finalize().expect("the body is intact");
-    upload.check_reply(&reply).expect("the proof is valid");
-}
-
-/// The row commitments of format 3 may use the update as addresses, and only in `sum_buckets`.
+/// The row commitments may use the update as addresses, and only in `sum_buckets`.
 /// `secret_flow.supp` suppresses exactly those reports.
-fn check_format3() {
-    use format3::*;
-
+fn check_roles() {
     let value_range = ValueRange::Integers {
         value_bits: 32,
         norm_bound: None,
     };
-    let task = Task {
+    let task = TaskShape {
         dimension: 4_000,
         max_clients: 40_000,
         value_range,
     };
-    let options = LayoutOptions {
-        degree: Degree::N16384,
-        ..LayoutOptions::default()
-    };
-    let layout = format3::Layout::new(&task, &options).expect("the task is valid");
+    let layout = Layout::new(&task, &LayoutOptions::default()).expect("the task is valid");
     assert!(
         !layout.body_size().is_multiple_of(960),
         "the layout has syndromes"
     );
-    let round = Round::new(&layout, 4, &[0; 32], &[0; 32]).expect("seed_count is valid");
+    let round = RoundParameters::new(&layout, 4, &[0; 32], &[0; 32]).expect("seed_count is valid");
     let keys = [0, 1, 2, 3].map(|index| RoundSecretKey::derive(&[index; 32]));
     let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
     let table = CommitmentTable::new(&layout);
@@ -117,6 +54,13 @@ fn check_format3() {
     mark_secret(&mut randomness);
 
     let report_count = count_reports(|| {
+        // As in an encoded update, the weight and an integer tensor are exempt from scaling.
+        black_box(&clip_update(
+            &mut values,
+            &[0..1, 500..502],
+            1 << 35,
+            &randomness,
+        ));
         layout.clip_runs(&mut values, &randomness);
         let update =
             CommittedUpdate::new(&table, &values, &[], &randomness).expect("the update is valid");
@@ -145,10 +89,7 @@ fn check_format3() {
         black_box(sum.to_bytes());
     });
     mark_public(&mut values);
-    println!(
-        "{}, format 3: {report_count} reports",
-        Backend::get_current().name()
-    );
+    println!("{}: {report_count} reports", Backend::get_current().name());
     assert_eq!(report_count, 0);
 }
 

@@ -1,4 +1,4 @@
-//! The sizes that a task fixes, and the rule that selects them. `scripts/layouts.py` has the
+//! The sizes that a task fixes, and the rule that selects them. `scripts/format3_layouts.py` has the
 //! same rule, and checks every inequality that soundness needs.
 
 use num_bigint::BigUint;

@@ -6,8 +6,7 @@ use rand::prelude::*;
 use super::scalars::*;
 use super::*;
 use crate::Backend;
-use crate::pedersen::get_generator;
-use crate::scalar::convert_to_scalar;
+use crate::stored::pedersen::get_generator;
 
 /// Starts with the extreme scalars, and those whose digits are all extreme.
 fn sample_scalars(count: usize) -> Vec<Scalar> {
@@ -152,4 +151,9 @@ fn word_arithmetic_matches_curve25519_dalek() {
     for value in [i128::MIN, -1, 0, 1 << 64, i128::MAX] {
         assert_eq!(convert_integer(value), to_words(convert_to_scalar(value)));
     }
+}
+
+fn convert_to_scalar(value: i128) -> Scalar {
+    const BIAS: u128 = 1 << 127;
+    Scalar::from(value.cast_unsigned() ^ BIAS) - Scalar::from(BIAS)
 }

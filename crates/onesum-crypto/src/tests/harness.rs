@@ -73,6 +73,28 @@ pub fn create_integer_task(dimension: usize, value_bits: u32, max_clients: u32) 
     }
 }
 
+pub fn create_float_task(dimension: usize, scalar_count: u32, scalar_bound: u64) -> TaskShape {
+    TaskShape {
+        dimension,
+        max_clients: 40_000,
+        value_range: ValueRange::Floats {
+            level: 2,
+            scalar_count,
+            scalar_bound,
+        },
+    }
+}
+
+pub fn create_default_layout(task: &TaskShape) -> Layout {
+    Layout::new(task, &LayoutOptions::default()).unwrap()
+}
+
+pub fn encode_checkpoint(sum: &MaskedSum) -> Vec<u8> {
+    let mut checkpoint = vec![0; MaskedSum::get_checkpoint_size(&sum.round.layout)];
+    sum.write_checkpoint(&mut checkpoint);
+    checkpoint
+}
+
 pub fn create_layout(
     task: &TaskShape,
     degree: Degree,
@@ -82,7 +104,7 @@ pub fn create_layout(
     Layout::new(
         task,
         &LayoutOptions {
-            degree,
+            degree: Some(degree),
             permits_carry_code,
             row_length,
         },
@@ -346,7 +368,7 @@ pub struct RoundSums {
 impl RoundSums {
     pub fn add_sums(&mut self, other: &Self) {
         self.member_count += other.member_count;
-        self.masked.add_sum(&other.masked);
+        self.masked.add_sum(&other.masked).unwrap();
         self.releases
             .iter_mut()
             .zip(&other.releases)

@@ -3,37 +3,51 @@
 use super::harness::*;
 use crate::*;
 
+pub fn parse_task(task: &serde_json::Value) -> TaskShape {
+    let get_number = |name: &str| task[name].as_u64();
+    let scalar_count = get_number("scalar_count").unwrap_or(0) as u32;
+    let scalar_bound = get_number("scalar_bound").unwrap_or(0);
+    let value_range = match (
+        get_number("level").map(|level| level as u32),
+        get_number("squared_radius"),
+    ) {
+        (Some(level), Some(squared_radius)) => ValueRange::NoisyFloats {
+            level,
+            squared_radius,
+            scalar_count,
+            scalar_bound,
+        },
+        (Some(level), None) => ValueRange::Floats {
+            level,
+            scalar_count,
+            scalar_bound,
+        },
+        (None, _) => ValueRange::Integers {
+            value_bits: get_number("value_bits").unwrap() as u32,
+            norm_bound: get_number("norm_bound"),
+        },
+    };
+    TaskShape {
+        dimension: get_number("dimension").unwrap() as usize,
+        max_clients: get_number("max_clients").unwrap() as u32,
+        value_range,
+    }
+}
+
 #[test]
 fn layouts_match_the_test_vectors() {
     let vectors: Vec<serde_json::Value> = serde_json::from_str(include_str!(
-        "../../../../../test-vectors/format3-layouts.json"
+        "../../../../test-vectors/format3-layouts.json"
     ))
     .unwrap();
     for vector in vectors {
-        let get_number = |name: &str| vector["task"][name].as_u64();
-        let level = get_number("level").map(|level| level as u32);
-        let value_range = match (level, get_number("squared_radius")) {
-            (Some(level), Some(squared_radius)) => ValueRange::NoisyFloats {
-                level,
-                squared_radius,
-            },
-            (Some(level), None) => ValueRange::Floats { level },
-            (None, _) => ValueRange::Integers {
-                value_bits: get_number("value_bits").unwrap() as u32,
-                norm_bound: get_number("norm_bound"),
-            },
+        let options = LayoutOptions {
+            degree: (Degree::ALL.into_iter())
+                .find(|degree| vector["degree"] == degree.coefficient_count()),
+            permits_carry_code: vector["permits_carry_code"] == true,
+            row_length: None,
         };
-        let task = TaskShape {
-            dimension: get_number("dimension").unwrap() as usize,
-            max_clients: get_number("max_clients").unwrap() as u32,
-            value_range,
-        };
-        let degree = if vector["degree"] == 16_384 {
-            Degree::N16384
-        } else {
-            Degree::N32768
-        };
-        let layout = create_layout(&task, degree, vector["permits_carry_code"] == true, None);
+        let layout = Layout::new(&parse_task(&vector["task"]), &options).unwrap();
         let upload_sizes = [4, 6].map(|seed_count| {
             RoundParameters::new(&layout, seed_count, &[0; 32], &[0; 32])
                 .unwrap()
@@ -64,11 +78,13 @@ fn default_layouts_meet_the_size_targets() {
     };
     for (task, target) in [
         (create_integer_task(2_000_000, 32, 40_000), 14_000_000),
-        (create_floats(ValueRange::Floats { level: 2 }), 6_500_000),
+        (create_float_task(2_000_000, 1, 274), 6_500_000),
         (
             create_floats(ValueRange::NoisyFloats {
                 level: 2,
                 squared_radius: 3201,
+                scalar_count: 3,
+                scalar_bound: 290,
             }),
             6_500_000,
         ),
@@ -96,18 +112,18 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
                 dimension: 0,
                 ..task
             },
-            crate::shape::LayoutError::Dimension(0).into(),
+            LayoutError::Dimension(0),
         ),
         (
             TaskShape {
                 max_clients: 999,
                 ..task
             },
-            crate::shape::LayoutError::TooFewClients(999).into(),
+            LayoutError::TooFewClients(999),
         ),
         (
             create_integer_task(10, 33, 1000),
-            crate::shape::LayoutError::ValueBits(33).into(),
+            LayoutError::ValueBits(33),
         ),
         (
             TaskShape {
@@ -121,10 +137,28 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
         ),
         (
             TaskShape {
-                value_range: ValueRange::Floats { level: 0 },
+                value_range: ValueRange::Floats {
+                    level: 0,
+                    scalar_count: 0,
+                    scalar_bound: 0,
+                },
                 ..task
             },
             LayoutError::Level(0),
+        ),
+        (
+            create_float_task(10, 32_769, 1),
+            LayoutError::Scalars {
+                scalar_count: 32_769,
+                scalar_bound: 1,
+            },
+        ),
+        (
+            create_float_task(10, 1, u64::MAX),
+            LayoutError::Scalars {
+                scalar_count: 1,
+                scalar_bound: u64::MAX,
+            },
         ),
     ] {
         assert_eq!(Layout::new(&task, &options), Err(expected));

@@ -1,6 +1,8 @@
 //! Whole uploads and rounds. Each invalid upload breaks one rule, and only that rule's check refuses it.
 
 mod batches;
+mod clipping;
+mod faults;
 mod harness;
 mod layouts;
 mod links;
@@ -9,3 +11,5 @@ mod results;
 mod rotations;
 mod rounds;
 mod seeds;
+mod sums;
+mod vectors;

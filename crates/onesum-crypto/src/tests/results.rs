@@ -3,6 +3,7 @@
 use rand::prelude::*;
 
 use super::harness::*;
+use crate::executor::Executor;
 use crate::group::encode_points;
 use crate::group::scalars::Words;
 use crate::opened_sum::OpenedSum;
@@ -23,7 +24,10 @@ impl ClosedRound {
         let sums = fixture.sum_uploads(&[0, 1].map(|index| fixture.build_valid_upload(index)));
         let opened = sums
             .masked
-            .remove_mask(&sums.releases[0].complete_with(&sums.releases[1]))
+            .remove_mask(
+                Executor::CurrentThread,
+                &sums.releases[0].complete_with(&sums.releases[1]),
+            )
             .unwrap();
         Self {
             result: sums.unmask(),
@@ -208,7 +212,11 @@ fn an_altered_row_fails_both_checks_and_has_a_proof_of_fraud() {
     for (alter_sum, expected) in alterations {
         let mut altered = round.opened.clone();
         alter_sum(&mut altered.values, &mut altered.blindings[1]);
-        round.assert_fraud(encode_result(layout, &altered, 2, &row_sums), 1, expected);
+        round.assert_fraud(
+            encode_result(Executor::CurrentThread, layout, &altered, 2, &row_sums),
+            1,
+            expected,
+        );
     }
     let rows = round.list_rows();
     for row in [
@@ -255,6 +263,7 @@ fn a_carry_between_slots_is_fraud_in_a_full_round_of_every_layout() {
         altered.values[column] += 1 << layout.commitment_slot_bits();
         altered.values[layout.run_length() + column] -= 1;
         let result = encode_result(
+            Executor::CurrentThread,
             &layout,
             &altered,
             layout.max_clients(),
@@ -279,6 +288,7 @@ fn a_run_above_its_bound_fails_the_full_check_although_each_row_opens() {
         .zip(&values)
         .for_each(|(sum, value)| *sum = (*value).into());
     let (bytes, certified) = encode_result(
+        Executor::CurrentThread,
         layout,
         &opened,
         1,

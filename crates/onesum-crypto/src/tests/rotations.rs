@@ -2,22 +2,23 @@
 
 use rand::prelude::*;
 
+use super::harness::{create_default_layout, create_float_task};
 use crate::*;
 
 const LEVEL: u32 = 2;
 
-fn create_rotation(dimension: usize, key: u8) -> (Layout, Rotation) {
-    let task = TaskShape {
-        dimension,
-        max_clients: 40_000,
-        value_range: ValueRange::Floats { level: LEVEL },
-    };
-    let layout = Layout::new(&task, &LayoutOptions::default()).unwrap();
-    (layout, Rotation::new(&layout, &[key; 32]))
+fn rotate_update(update: &[f64], key: u8) -> Vec<f64> {
+    let mut values = update.to_vec();
+    Rotation::new(update.len(), &[key; 32]).rotate_update(&mut values);
+    values
 }
 
-fn round_values(values: &[f32], rng: &mut StdRng) -> Vec<i32> {
-    let round_value = |value: &f32| (value + rng.random::<f32>()).floor() as i32;
+fn create_float_layout(dimension: usize) -> Layout {
+    create_default_layout(&create_float_task(dimension, 0, 0))
+}
+
+fn round_values(values: &[f64], rng: &mut StdRng) -> Vec<i32> {
+    let round_value = |value: &f64| (value + rng.random::<f64>()).floor() as i32;
     values.iter().map(round_value).collect()
 }
 
@@ -25,37 +26,33 @@ fn round_values(values: &[f32], rng: &mut StdRng) -> Vec<i32> {
 fn the_sum_of_rotated_updates_restores_to_the_sum_of_the_updates() {
     let mut rng = StdRng::seed_from_u64(1);
     for dimension in [1, 3, 1000, 16_384, 16_385, 50_000] {
-        let (_, rotation) = create_rotation(dimension, 0);
         let updates =
             [(); 2].map(|()| Vec::from_iter((0..dimension).map(|_| rng.random_range(-1.0..1.0))));
-        let [first, second] = updates
-            .each_ref()
-            .map(|update| rotation.rotate_update(update));
-        let sum = Vec::from_iter(
+        let [first, second] = updates.each_ref().map(|update| rotate_update(update, 0));
+        let mut sum = Vec::from_iter(
             first
                 .iter()
                 .zip(second.iter())
-                .map(|(left, right)| f64::from(left + right)),
+                .map(|(left, right)| left + right),
         );
-        for (index, value) in rotation.restore_sum(&sum).into_iter().enumerate() {
+        Rotation::new(dimension, &[0; 32]).restore_sum(&mut sum);
+        for (index, value) in sum.into_iter().enumerate() {
             assert!(
-                (value - f64::from(updates[0][index] + updates[1][index])).abs() < 1e-5,
+                (value - (updates[0][index] + updates[1][index])).abs() < 1e-13,
                 "index {index} of {dimension}"
             );
         }
-        assert!(
-            dimension < 1000 || create_rotation(dimension, 1).1.rotate_update(&updates[0]) != first
-        );
+        assert!(dimension < 1000 || rotate_update(&updates[0], 1) != first);
     }
 }
 
 #[test]
 fn concentrated_updates_fit_every_run_after_rotation_and_rounding() {
     let (dimension, mut rng) = (300_000, StdRng::seed_from_u64(2));
-    let (layout, rotation) = create_rotation(dimension, 0);
+    let layout = create_float_layout(dimension);
     let table = CommitmentTable::new(&layout);
-    let stride = dimension.div_ceil(layout.values_per_run());
-    // One value, the last value, one run, the values that the permutation puts in one run, and all.
+    let stride = 16_384;
+    // One value, the last value, one run, the values that the transposition puts together, and all.
     for indexes in [
         (0..1).step_by(1),
         (dimension - 1..dimension).step_by(1),
@@ -64,9 +61,9 @@ fn concentrated_updates_fit_every_run_after_rotation_and_rounding() {
         (0..dimension).step_by(1),
     ] {
         let mut update = vec![0.0; dimension];
-        let magnitude = LEVEL as f32 * (dimension as f32 / indexes.len() as f32).sqrt();
+        let magnitude = LEVEL as f64 * (dimension as f64 / indexes.len() as f64).sqrt();
         indexes.clone().for_each(|index| update[index] = magnitude);
-        let values = round_values(&rotation.rotate_update(&update), &mut rng);
+        let values = round_values(&rotate_update(&update, 0), &mut rng);
         assert_eq!(
             CommittedUpdate::new(&table, &values, &[], &[0; 32]).err(),
             None,
@@ -79,15 +76,15 @@ fn concentrated_updates_fit_every_run_after_rotation_and_rounding() {
 #[test]
 fn sparse_updates_of_a_small_task_fit_every_run_under_256_keys() {
     let (dimension, mut rng) = (4000, StdRng::seed_from_u64(3));
-    let (layout, _) = create_rotation(dimension, 0);
+    let layout = create_float_layout(dimension);
     let table = CommitmentTable::new(&layout);
     for stride in [1, 64] {
         let mut update = vec![0.0; dimension];
         for index in 0..4 {
-            update[index * stride] = LEVEL as f32 * (dimension as f32 / 4.0).sqrt();
+            update[index * stride] = LEVEL as f64 * (dimension as f64 / 4.0).sqrt();
         }
         for key in 0..=u8::MAX {
-            let rotated = Rotation::new(&layout, &[key; 32]).rotate_update(&update);
+            let rotated = rotate_update(&update, key);
             let values = round_values(&rotated, &mut rng);
             assert_eq!(
                 CommittedUpdate::new(&table, &values, &[], &[0; 32]).err(),
@@ -98,26 +95,43 @@ fn sparse_updates_of_a_small_task_fit_every_run_under_256_keys() {
     }
 }
 
+/// The chunks overlap by anything from all to nothing.
+#[test]
+fn one_value_spreads_over_the_runs_at_any_dimension() {
+    for dimension in [
+        300, 511, 513, 1500, 5000, 16_383, 16_385, 32_767, 40_000, 68_104, 2_000_000,
+    ] {
+        let layout = create_float_layout(dimension);
+        for (index, key) in [0, dimension / 2, dimension - 1].into_iter().zip(0..) {
+            let mut update = vec![0.0; dimension];
+            update[index] = f64::from(LEVEL) * (dimension as f64).sqrt();
+            for run in rotate_update(&update, key).chunks(layout.values_per_run()) {
+                let squared_norm: f64 = run.iter().map(|value| value * value + 0.25).sum();
+                assert!(
+                    squared_norm.sqrt() < layout.run_bound() as f64,
+                    "index {index} of {dimension}"
+                );
+            }
+        }
+    }
+}
+
 /// The key is public, so the aggregator can compute an update that the rotation concentrates.
 #[test]
 fn an_update_that_rotates_into_one_run_is_clipped_instead_of_refused() {
     let (dimension, mut rng) = (4000, StdRng::seed_from_u64(4));
-    let (layout, rotation) = create_rotation(dimension, 0);
+    let layout = create_float_layout(dimension);
     let (table, run_length) = (CommitmentTable::new(&layout), layout.values_per_run());
     let mut target = vec![0.5; dimension];
     target[..run_length].fill(7.0);
-    let update = Vec::from_iter(
-        rotation
-            .restore_sum(&target)
-            .iter()
-            .map(|value| *value as f32),
-    );
-    let squared_norm: f32 = update.iter().map(|value| value * value).sum();
-    assert!(squared_norm <= (LEVEL.pow(2) as usize * dimension) as f32);
+    let mut update = target;
+    Rotation::new(dimension, &[0; 32]).restore_sum(&mut update);
+    let squared_norm: f64 = update.iter().map(|value| value * value).sum();
+    assert!(squared_norm <= (LEVEL.pow(2) as usize * dimension) as f64);
 
     let get_error = |values: &[i32]| CommittedUpdate::new(&table, values, &[], &[0; 32]).err();
     let (rounded, run_bound) = (
-        round_values(&rotation.rotate_update(&update), &mut rng),
+        round_values(&rotate_update(&update, 0), &mut rng),
         layout.run_bound(),
     );
     assert_eq!(

@@ -4,6 +4,7 @@ use rand::prelude::*;
 
 use super::harness::*;
 use crate::buffer::Buffer;
+use crate::executor::Executor;
 use crate::shares::ShareSum;
 use crate::*;
 use crate::{Backend, Restart};
@@ -89,10 +90,16 @@ fn max_clients_members_at_both_ends_of_int32_sum_exactly() {
 #[test]
 fn floats_with_scalars_and_carries_sum_exactly() {
     for value_range in [
-        ValueRange::Floats { level: 2 },
+        ValueRange::Floats {
+            level: 2,
+            scalar_count: 3,
+            scalar_bound: 277,
+        },
         ValueRange::NoisyFloats {
             level: 2,
             squared_radius: 3201,
+            scalar_count: 3,
+            scalar_bound: 290,
         },
     ] {
         let layout = Layout::new(
@@ -106,7 +113,7 @@ fn floats_with_scalars_and_carries_sum_exactly() {
         .unwrap();
         let (fixture, bound) = (
             Fixture::with_layout(&layout, 4, 2),
-            layout.run_bound() as i32,
+            layout.scalar_bound() as i32,
         );
         let scalars = [3 * bound / 4, -bound / 4];
         let update =
@@ -125,7 +132,7 @@ fn floats_with_scalars_and_carries_sum_exactly() {
                 .map(|value| i64::from(*value) * 40_000))
         );
         assert_eq!(
-            sum.scalars[..3],
+            sum.scalars,
             [scalars[0], scalars[1], 0].map(|scalar| i64::from(scalar) * 40_000)
         );
     }
@@ -135,11 +142,7 @@ fn floats_with_scalars_and_carries_sum_exactly() {
 /// No device can find a proof for them, so only the mask is applied.
 #[test]
 fn max_clients_members_with_three_times_each_bound_sum_exactly() {
-    let floats = TaskShape {
-        dimension: 700_000,
-        max_clients: 40_000,
-        value_range: ValueRange::Floats { level: 2 },
-    };
+    let floats = create_float_task(700_000, 1, 1);
     for (task, degree, permits_carry_code) in [
         (
             create_integer_task(200_000, 32, 40_000),
@@ -201,12 +204,19 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
             }
             .write_part(0, &mut body);
             let masked = repeat_sum(
-                &MaskedSum::from_bytes(&round, &body).unwrap(),
+                &MaskedSum {
+                    round,
+                    member_count: 1,
+                    body,
+                },
                 task.max_clients,
-                MaskedSum::add_sum,
+                |sum, addend| sum.add_sum(addend).unwrap(),
             );
             let opened = masked
-                .remove_mask(&repeat_sum(&total, task.max_clients, ShareSum::add_sum))
+                .remove_mask(
+                    Executor::CurrentThread,
+                    &repeat_sum(&total, task.max_clients, ShareSum::add_sum),
+                )
                 .unwrap();
             let expected = runs
                 .iter()
@@ -222,10 +232,16 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
 }
 
 #[test]
-fn every_backend_and_the_thread_pool_produce_and_accept_the_same_upload() {
+fn every_backend_and_thread_count_produce_and_accept_the_same_upload() {
     let fixture = Fixture::with_short_rows();
-    let update =
-        CommittedUpdate::new_parallel(&fixture.table, &fixture.values, &[], &[1; 32]).unwrap();
+    let update = CommittedUpdate::with_threads(
+        &fixture.table,
+        &fixture.values,
+        &[],
+        &[1; 32],
+        3.try_into().unwrap(),
+    )
+    .unwrap();
     let expected = [fixture.build_upload(0, &update, |_| ())];
     let expected_result = fixture.sum_uploads(&expected).unmask().bytes;
     for backend in Backend::list_supported() {
@@ -278,7 +294,7 @@ fn invalid_updates_are_refused_before_any_commitment() {
     let mut values = vec![0; fixture.values.len()];
     assert!(matches!(
         get_error(&values[1..], &[]),
-        Some(UpdateError::Shape(UpdateError::Length { .. }))
+        Some(UpdateError::Length { .. })
     ));
     assert_eq!(
         get_error(&values, &[1]),
@@ -299,7 +315,7 @@ fn invalid_updates_are_refused_before_any_commitment() {
     values[1] = 1 << 19;
     assert!(matches!(
         get_error(&values, &[]),
-        Some(UpdateError::Shape(UpdateError::Range { index: 1, .. }))
+        Some(UpdateError::Range { index: 1, .. })
     ));
 }
 
@@ -321,31 +337,17 @@ fn an_attempt_that_exceeds_a_threshold_restarts_and_erases_its_body() {
 }
 
 #[test]
-fn checkpoints_and_row_sums_decode_to_the_same_sum_or_are_refused() {
+fn checkpoints_and_row_sums_decode_to_the_same_sum_and_invalid_row_sums_are_refused() {
     let fixture = Fixture::with_short_rows();
     let (round, layout) = (&fixture.round, &fixture.layout);
     let sums = fixture.sum_uploads(&[0, 1].map(|index| fixture.build_valid_upload(index)));
-    let (checkpoint, row_sums) = (sums.masked.to_bytes(), sums.row_sums.to_bytes());
+    let (checkpoint, row_sums) = (encode_checkpoint(&sums.masked), sums.row_sums.to_bytes());
     let decoded = RoundSums {
-        masked: MaskedSum::from_bytes(round, &checkpoint).unwrap(),
+        masked: MaskedSum::from_checkpoint(round, &checkpoint).unwrap(),
         row_sums: RowSums::from_bytes(layout, &row_sums).unwrap(),
         ..sums.clone()
     };
     assert!(decoded.unmask().bytes == sums.unmask().bytes);
-    for range in [0..4, checkpoint.len() - 1..checkpoint.len()] {
-        let mut altered = checkpoint.clone();
-        altered[range].fill(0xff);
-        assert_eq!(
-            MaskedSum::from_bytes(round, &altered).err(),
-            Some(Rejection::Encoding)
-        );
-    }
-    let mut unchanged = sums.masked.clone();
-    assert_eq!(
-        unchanged.add_bodies(&[&checkpoint, &checkpoint[1..]]),
-        Err(Rejection::Damaged)
-    );
-    assert!(unchanged.to_bytes() == checkpoint);
     for bytes in [&row_sums[32..], &vec![0xff; row_sums.len()]] {
         assert_eq!(
             RowSums::from_bytes(layout, bytes).err(),
@@ -359,27 +361,89 @@ fn checkpoints_and_row_sums_decode_to_the_same_sum_or_are_refused() {
     );
 }
 
-/// The format's bytes are the same on every processor, and change only on purpose.
 #[test]
-fn an_upload_and_its_result_have_pinned_digests() {
-    let fixture = Fixture::with_short_rows();
-    let values = Vec::from_iter((0..fixture.values.len() as i32).map(|index| index % 101 - 50));
-    let upload = fixture.build_upload(0, &fixture.commit_values(&values), |_| ());
-    let result = fixture.sum_uploads(std::slice::from_ref(&upload)).unmask();
-    let digests = [
-        &upload.envelopes.concat(),
-        &upload.proof,
-        &upload.body,
-        &result.bytes,
-    ]
-    .map(|bytes| hex::encode(&blake3::hash(bytes).as_bytes()[..8]));
-    assert_eq!(
-        digests,
-        [
-            "6b62e5d53503304c",
-            "0f8280e0aa50595c",
-            "de0314be95b37e73",
-            "192072f9f143ec7d"
-        ]
+fn every_degree_gives_the_exact_sum_of_max_clients_extreme_updates() {
+    for (degree, value_bits) in Degree::ALL.into_iter().zip([16, 32, 32, 32]) {
+        let layout = create_layout(
+            &create_integer_task(700, value_bits, 65_535),
+            degree,
+            true,
+            None,
+        );
+        let fixture = Fixture::with_layout(&layout, 6, 1);
+        let values = Vec::from_iter(
+            fixture
+                .values
+                .iter()
+                .map(|sign| (i32::MAX ^ sign) >> (32 - value_bits)),
+        );
+        let member = fixture.sum_uploads(&[fixture.build_upload(
+            0,
+            &fixture.commit_values(&values),
+            |_| (),
+        )]);
+        let result = repeat_sum(&member, 65_535, RoundSums::add_sums).unmask();
+        let sum = verify_result(&layout, &result.certified, &result.bytes).unwrap();
+        assert!(
+            sum.values
+                .into_iter()
+                .eq(values.iter().map(|value| i64::from(*value) * 65_535)),
+            "{degree:?}"
+        );
+    }
+}
+
+/// Each bound is far above the other in one of the two tasks.
+#[test]
+fn floats_and_scalars_each_have_their_own_bound() {
+    for scalar_bound in [5, 5000] {
+        let layout = create_default_layout(&create_float_task(100, 300, scalar_bound));
+        let fixture = Fixture::with_layout(&layout, 4, 1);
+        let bounds = [layout.run_bound() as i32, scalar_bound as i32];
+        let get_error = |[value, scalar]: [i32; 2]| {
+            let values = [&[value][..], &[0; 99]].concat();
+            CommittedUpdate::new(&fixture.table, &values, &[scalar], &[0; 32]).err()
+        };
+        let check_proof = |[value, scalar]: &[i32; 2]| {
+            let mut runs: Vec<&[i32]> = vec![&[]; layout.run_count()];
+            (runs[0], runs[layout.run_count() - 1]) =
+                (std::slice::from_ref(value), std::slice::from_ref(scalar));
+            let update =
+                CommittedUpdate::from_runs(Executor::CurrentThread, &fixture.table, runs, &[0; 32]);
+            fixture.collect_verdicts(&fixture.build_upload(0, &update, |_| ()))
+        };
+        assert_eq!((get_error(bounds), check_proof(&bounds)), (None, ACCEPTED));
+        let (index, run_bound) = (usize::from(bounds[1] < bounds[0]), layout.run_bound());
+        let mut excessive = bounds;
+        excessive[index] += 1;
+        assert_eq!(
+            get_error(excessive),
+            Some(UpdateError::RunNorm { run_bound })
+        );
+        excessive[index] = 3 * bounds[index];
+        assert_eq!(check_proof(&excessive), INVALID_PROOF);
+    }
+}
+
+#[test]
+fn extreme_values_are_exact_in_the_largest_layout() {
+    let task = create_integer_task(MAX_DIMENSION, 32, MAX_CLIENTS);
+    let fixture = Fixture::with_layout(&create_default_layout(&task), 4, 1);
+    let values = Vec::from_iter(
+        [i32::MIN, i32::MAX, 0]
+            .into_iter()
+            .cycle()
+            .take(MAX_DIMENSION),
     );
+    let update = CommittedUpdate::with_threads(
+        &fixture.table,
+        &values,
+        &[],
+        &[1; 32],
+        4.try_into().unwrap(),
+    );
+    let sums = fixture.sum_uploads(&[fixture.build_upload(0, &update.unwrap(), |_| ())]);
+    let result = parallel::unmask(&sums.masked, &sums.releases, 1, &sums.row_sums).unwrap();
+    let sum = parallel::verify_result(&fixture.layout, &result.certified, &result.bytes).unwrap();
+    assert!(sum.values.into_iter().eq(values.into_iter().map(i64::from)));
 }

@@ -4,7 +4,8 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use hex::FromHex;
 use num_bigint::BigInt;
 use onesum_crypto::v1::*;
-use onesum_crypto::{Backend, Commitment, MAX_CLIENTS, MAX_DIMENSION, MemberCountError};
+use onesum_crypto::v2::Commitment;
+use onesum_crypto::{Backend, MAX_CLIENTS, MAX_DIMENSION, MemberCountError};
 use rand::prelude::*;
 
 use crate::reference::{self, HASH_DEGREE};

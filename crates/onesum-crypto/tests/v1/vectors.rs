@@ -2,7 +2,8 @@
 
 use hex::FromHex;
 use onesum_crypto::v1::*;
-use onesum_crypto::{Backend, Commitment};
+use onesum_crypto::v2::Commitment;
+use onesum_crypto::{Backend};
 use serde_json::{Value, json};
 
 use crate::{get_value_range, reference};

@@ -7,6 +7,8 @@ mod layout;
 mod result;
 mod ring;
 mod round;
+#[cfg(test)]
+mod tests;
 
 pub use key::KeySum;
 pub use layout::{Layout, LayoutError};

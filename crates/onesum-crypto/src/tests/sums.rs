@@ -1,0 +1,209 @@
+//! Staged bodies, checkpoints and their ranges all add up to the same sum.
+
+use std::io;
+use std::ops::Range;
+
+use super::harness::*;
+use crate::*;
+
+/// A body that is read through the scratch buffer, and only up to `readable_size`.
+struct CopiedBody<'a> {
+    bytes: &'a [u8],
+    readable_size: usize,
+}
+
+impl StagedBody for CopiedBody<'_> {
+    fn read_range<'a>(
+        &'a self,
+        range: Range<usize>,
+        scratch: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
+        assert!(range.len() <= 64 << 10);
+        self.bytes[range.start.min(self.readable_size)..range.end.min(self.readable_size)]
+            .clone_into(scratch);
+        Ok(scratch)
+    }
+}
+
+fn sum_bodies(round: &RoundParameters, uploads: &[Upload]) -> MaskedSum {
+    let mut sum = MaskedSum::new(round);
+    for upload in uploads {
+        sum.add_bodies(&[&upload.body]).unwrap();
+    }
+    sum
+}
+
+#[test]
+fn a_batch_is_added_whole_or_not_at_all() {
+    let fixture = Fixture::new();
+    let uploads = [0, 1, 2, 3, 4].map(|index| fixture.build_valid_upload(index));
+    let size = fixture.layout.body_size();
+    let stage_bodies = |last_size| {
+        let sizes = [size, size, size, size, last_size];
+        Vec::from_iter(
+            (uploads.iter().zip(sizes)).map(|(upload, readable_size)| CopiedBody {
+                bytes: &upload.body,
+                readable_size,
+            }),
+        )
+    };
+    let (mut adder, mut sum) = (
+        parallel::BatchAdder::default(),
+        MaskedSum::new(&fixture.round),
+    );
+    adder.add_bodies(&mut sum, &stage_bodies(size)).unwrap();
+    let expected = encode_checkpoint(&sum_bodies(&fixture.round, &uploads));
+    assert!(encode_checkpoint(&sum) == expected);
+    for last_size in [0, fixture.layout.tiles_size() - 1, size - 1] {
+        let result = adder.add_bodies(&mut sum, &stage_bodies(last_size));
+        assert!(
+            matches!(result, Err(SumError::Read { body_index: 4, .. })),
+            "{result:?}"
+        );
+        assert!(encode_checkpoint(&sum) == expected);
+    }
+    adder.add_bodies(&mut sum, &stage_bodies(size)).unwrap();
+    assert!(
+        encode_checkpoint(&sum)
+            == encode_checkpoint(&sum_bodies(
+                &fixture.round,
+                &[uploads.clone(), uploads].concat()
+            ))
+    );
+}
+
+#[test]
+fn a_body_that_changed_in_storage_does_not_match_its_header() {
+    let upload = Fixture::new().build_valid_upload(0);
+    let header = upload.parse_proof().to_header();
+    assert!(header.matches_body(&upload.body).unwrap());
+    for index in [0, upload.body.len() - 1] {
+        let mut body = upload.body.clone();
+        body[index] ^= 1;
+        assert!(!header.matches_body(&body).unwrap());
+    }
+    assert_eq!(
+        header.matches_body(&upload.body[1..]).unwrap_err().kind(),
+        io::ErrorKind::UnexpectedEof
+    );
+}
+
+#[test]
+fn a_sum_refuses_other_rounds_and_excess_members() {
+    let fixture = Fixture::with_layout(
+        &create_default_layout(&create_integer_task(2, 32, 1000)),
+        4,
+        32,
+    );
+    let body = fixture.build_valid_upload(0).body;
+    let mut sum = MaskedSum::new(&fixture.round);
+    sum.add_bodies(&[&body; 1000]).unwrap();
+    let expected = encode_checkpoint(&sum);
+    let other_round = RoundParameters::new(&fixture.layout, 4, &[0; 32], &[0; 32]).unwrap();
+    assert!(matches!(
+        sum.add_sum(&MaskedSum::new(&other_round)),
+        Err(SumError::Round)
+    ));
+    assert!(matches!(
+        sum.add_bodies(&[&body]),
+        Err(SumError::MemberCount(_))
+    ));
+    assert!(matches!(
+        sum.add_sum(&sum.clone()),
+        Err(SumError::MemberCount(_))
+    ));
+    assert_eq!(encode_checkpoint(&sum), expected);
+}
+
+#[test]
+fn a_checkpoint_round_trips_and_each_invalid_field_is_refused() {
+    let fixture = Fixture::with_short_rows();
+    let checkpoint = encode_checkpoint(&sum_bodies(
+        &fixture.round,
+        &[fixture.build_valid_upload(0)],
+    ));
+    let parse_checkpoint = |bytes: &[u8]| MaskedSum::from_checkpoint(&fixture.round, bytes);
+    let get_message = |bytes: &[u8]| parse_checkpoint(bytes).err().unwrap().to_string();
+    assert!(encode_checkpoint(&parse_checkpoint(&checkpoint).unwrap()) == checkpoint);
+    for length in (0..40).chain([36 + fixture.layout.tiles_size(), checkpoint.len() - 1]) {
+        assert_eq!(
+            get_message(&checkpoint[..length]),
+            "the checkpoint has an invalid size"
+        );
+    }
+    for (range, expected) in [
+        (0..4, "another round"),
+        (32..36, "member_count is 4294967295"),
+        (36..40, "invalid residue"),
+        (checkpoint.len() - 1..checkpoint.len(), "invalid symbol"),
+    ] {
+        let mut bytes = checkpoint.clone();
+        bytes[range].fill(0xff);
+        assert!(get_message(&bytes).contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn the_sums_of_all_ranges_add_up_to_the_sum_of_the_checkpoints() {
+    let fixture = Fixture::with_short_rows();
+    let (round, uploads) = (
+        &fixture.round,
+        [0, 1, 2].map(|index| fixture.build_valid_upload(index)),
+    );
+    let checkpoints = Vec::from_iter(
+        uploads
+            .chunks(1)
+            .map(|upload| encode_checkpoint(&sum_bodies(round, upload))),
+    );
+    let expected = encode_checkpoint(&sum_bodies(round, &uploads));
+    let add_whole = |sum, checkpoint: &Vec<u8>| parallel::add_checkpoint(sum, checkpoint).unwrap();
+    assert!(
+        encode_checkpoint(&checkpoints.iter().fold(MaskedSum::new(round), add_whole)) == expected
+    );
+    for range_count in [0, 1, 2, 7, usize::MAX] {
+        let mut sum = MaskedSum::new(round);
+        for range in CheckpointRange::split(&fixture.layout, range_count)
+            .into_iter()
+            .rev()
+        {
+            let mut range_sum = RangeSum::new(round, range.clone());
+            for checkpoint in &checkpoints {
+                range_sum =
+                    parallel::add_to_range_sum(range_sum, &checkpoint[range.to_offsets()]).unwrap();
+            }
+            let bytes = range_sum.to_bytes();
+            assert!(matches!(
+                parallel::add_to_range_sum(range_sum, &bytes[..bytes.len() - 1]),
+                Err(SumError::Encoding("size"))
+            ));
+            sum = parallel::add_checkpoint_range(sum, &range, &bytes).unwrap();
+        }
+        assert!(encode_checkpoint(&sum) == expected);
+    }
+}
+
+#[test]
+fn parallel_operations_match_at_full_size() {
+    let layout = create_default_layout(&create_integer_task(2_000_000, 32, 65_535));
+    let fixture = Fixture::with_layout(&layout, 4, 32);
+    let upload = fixture.build_valid_upload(0);
+    let sums = repeat_sum(
+        &fixture.sum_uploads(std::slice::from_ref(&upload)),
+        41,
+        RoundSums::add_sums,
+    );
+    let mut sum = MaskedSum::new(&fixture.round);
+    parallel::BatchAdder::default()
+        .add_bodies(&mut sum, &[&upload.body; 41])
+        .unwrap();
+    assert!(encode_checkpoint(&sum) == encode_checkpoint(&sums.masked));
+    let result = parallel::unmask(&sum, &sums.releases, 41, &sums.row_sums).unwrap();
+    assert!(result.bytes == sums.unmask().bytes);
+    let verified = parallel::verify_result(&layout, &result.certified, &result.bytes).unwrap();
+    assert!(
+        verified
+            .values
+            .into_iter()
+            .eq(fixture.values.iter().map(|value| 41 * i64::from(*value)))
+    );
+}
