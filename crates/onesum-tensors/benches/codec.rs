@@ -1,4 +1,4 @@
-//! Times encoding and decoding of two million floats: `cargo bench -p onesum-tensors`.
+//! Times encoding and decoding of two million floats: `cargo bench -p onesum-tensors --bench codec`.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};

@@ -173,6 +173,7 @@ impl NormBudget {
         // Most layouts have longer runs than this, so such scalars do not enlarge the upload.
         let run_length = (float_count / 64.0).clamp(float_count.min(256.0), 16_384.0);
         let free_radius = (level * run_length.sqrt()).clamp(MIN_ROTATED_RADIUS, MAX_SCALAR_RADIUS);
+        let free_radius = (free_radius / max_weight).ceil() * max_weight;
         let compute_radius = |bits| INTEGER_DIVISOR * compute_digit_norm(parameters, tensors, bits);
         let mut widths = (1..i32::BITS)
             .filter(|&bits| count_digits(parameters, tensors, bits) <= MAX_DIGIT_COUNT);

@@ -1,13 +1,15 @@
 //! Sums of encoded updates decode to the weighted mean of the original tensors.
 
-use onesum_crypto::{ClippedUpdate, Layout};
-use onesum_protocol::{Digest, SigningKey};
+mod support;
+
+use onesum_protocol::{Digest, SigningKey, ValueType};
 use onesum_tensors::DataType::{Float16, Float32, Float64, Int32, Int64};
 use onesum_tensors::{
     DecodeError, EncodeError, Model, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use support::{build_task, convert_to_version_2, is_within_bounds};
 
 fn build_schema(value_bits: u32, max_weight: u32, clip: f64, tensors: &[TensorSpec]) -> Schema {
     Schema::new(SchemaParameters {
@@ -31,7 +33,7 @@ fn build_version_1_schema(
     tensors: &[TensorSpec],
 ) -> Schema {
     let text = (build_schema(value_bits, 1, clip, tensors).to_json())
-        .replace(r#""version": 2"#, r#""version": 1"#)
+        .replace(r#""version": 3"#, r#""version": 1"#)
         .replace(
             r#""max_weight": 1"#,
             &format!(r#""max_weight": {max_weight}"#),
@@ -50,22 +52,13 @@ fn add_updates<'a>(
     schema: &Schema,
     members: impl IntoIterator<Item = (Vec<Tensor<'a>>, u32)>,
 ) -> Vec<i64> {
-    let layout = Layout::new(
-        schema.dimension(),
-        schema.task_value_bits(),
-        65_535,
-        schema.select_norm_bound(None).ok(),
-    )
-    .unwrap();
+    let task = build_task(schema, 65_535);
     let mut sum = vec![0; schema.dimension()];
     for (index, (tensors, weight)) in members.into_iter().enumerate() {
         let update = schema
             .encode(&tensors, weight, &derive_key(index), Model::None)
             .unwrap();
-        assert_eq!(
-            ClippedUpdate::check(&layout, &update.values, &[]),
-            Ok(false)
-        );
+        assert!(is_within_bounds(&task, &update.values));
         sum.iter_mut()
             .zip(update.values)
             .for_each(|(total, value)| *total += i64::from(value));
@@ -111,10 +104,19 @@ fn build_model() -> (Schema, Vec<Tensor<'static>>) {
 
 #[test]
 fn parameters_buffers_and_scalars_keep_their_types_shapes_and_order() {
-    let (schema, tensors) = build_model();
-    let sum = add_updates(&schema, [(tensors.clone(), 100), (tensors.clone(), 99)]);
-    let mean = schema.decode(&sum).unwrap();
-    assert_eq!((mean.tensors, mean.total_weight), (tensors, 199));
+    let (schema, mut tensors) = build_model();
+    let compute_mean = |schema: &Schema, tensors: &Vec<Tensor>| {
+        let sum = add_updates(schema, [(tensors.clone(), 100), (tensors.clone(), 99)]);
+        let mean = schema.decode(&sum).unwrap();
+        (mean.tensors, mean.total_weight)
+    };
+    assert_eq!(
+        compute_mean(&convert_to_version_2(&schema), &tensors),
+        (tensors.clone(), 199)
+    );
+    // The rotation gives every float an error of about 2^-28 clips, which only a larger one absorbs.
+    tensors[0].values = vec![0.5_f32, -0.375, 1.5, 1.0, -2.0, 0.75].into();
+    assert_eq!(compute_mean(&schema, &tensors), (tensors, 199));
 }
 
 #[test]
@@ -275,9 +277,10 @@ fn extreme_values_and_weights_never_wrap_at_any_width() {
     for value_bits in 2..=32 {
         let version_1 = [1, 60_000, u32::MAX]
             .map(|max_weight| build_version_1_schema(value_bits, max_weight, 3.0, &specs));
-        let version_2 = [1, 60_000, u32::MAX >> 1]
+        let version_3 = [1, 60_000, u32::MAX >> 1]
             .map(|max_weight| build_schema(value_bits, max_weight, 3.0, &specs));
-        for schema in version_1.into_iter().chain(version_2) {
+        let version_2 = version_3.each_ref().map(convert_to_version_2);
+        for schema in [version_1, version_2, version_3].concat() {
             let max_weight = schema.parameters().max_weight;
             let mut sum = add_updates(&schema, [(tensors.clone(), max_weight)]);
             sum.iter_mut().for_each(|value| *value *= 500_000);
@@ -290,7 +293,11 @@ fn extreme_values_and_weights_never_wrap_at_any_width() {
                 panic!("{mean:?}");
             };
             // All members have one rounding error, which is less than a step.
-            let step = 3.0 / (2_f32.powi(value_bits as i32 - 1) - 1.0).max(700.0);
+            let step = match schema.value_type() {
+                // The rotation adds the errors of both floats, divided by the root of their number.
+                ValueType::Floats { level, .. } => 3.0 * 2_f32.sqrt() / level as f32,
+                _ => 3.0 / (2_f32.powi(value_bits as i32 - 1) - 1.0).max(700.0),
+            };
             assert!(
                 floats[0] >= 3.0 - step && floats[1] <= step - 3.0,
                 "{floats:?}"
@@ -543,9 +550,81 @@ fn weights_far_below_max_weight_give_the_right_mean() {
             weight,
         )
     };
-    let sum = add_updates(&schema, (0..1_000).map(build_member));
-    assert_eq!(schema.decode(&sum).unwrap().total_weight, 2_000);
-    for mean in decode_first_floats(&schema, &sum) {
-        assert!((mean + 0.0125).abs() < 1e-6, "{mean}");
+    // Rotated floats have at most 29 bits.
+    for (schema, tolerance) in [(convert_to_version_2(&schema), 1e-6), (schema, 8e-6)] {
+        let sum = add_updates(&schema, (0..1_000).map(build_member));
+        assert_eq!(schema.decode(&sum).unwrap().total_weight, 2_000);
+        for mean in decode_first_floats(&schema, &sum) {
+            assert!((mean + 0.0125).abs() < tolerance, "{mean}");
+        }
     }
+}
+
+/// At level 2, a step is half of the largest root mean square. The members' floats are far smaller.
+#[test]
+fn coarse_steps_give_an_unbiased_mean_with_the_stated_error() {
+    const FLOAT_COUNT: usize = 20_000;
+    const MEMBER_COUNT: usize = 1_000;
+    let schema = Schema::new(SchemaParameters {
+        clip_norm: Some(1.0),
+        ..build_schema(2, 1, 1.0, &[TensorSpec::new("w", Float64, [FLOAT_COUNT])])
+            .parameters()
+            .clone()
+    })
+    .unwrap();
+    assert!(matches!(
+        schema.value_type(),
+        ValueType::Floats { level: 2, .. }
+    ));
+    let mut floats = vec![0.0; FLOAT_COUNT];
+    (floats[0], floats[FLOAT_COUNT - 1]) = (0.3, -0.1);
+    let members =
+        (0..MEMBER_COUNT).map(|_| (vec![Tensor::new("w", [FLOAT_COUNT], &floats[..])], 1));
+    let mean = decode_first_floats(&schema, &add_updates(&schema, members));
+    let errors = Vec::from_iter(mean.iter().zip(&floats).map(|(mean, value)| mean - value));
+    let max_norm = 1.0 / (2.0 * 2.0 * (MEMBER_COUNT as f64).sqrt());
+    let norm = errors.iter().map(|error| error * error).sum::<f64>().sqrt();
+    assert!(norm < max_norm, "{norm}");
+    let max_error = 6.0 * max_norm / (FLOAT_COUNT as f64).sqrt();
+    assert!(errors.iter().all(|error| error.abs() < max_error));
+}
+
+#[test]
+fn integers_that_exceed_a_run_of_scalars_give_a_task_of_integers() {
+    let floats = TensorSpec::new("w", Float64, [2]);
+    for (specs, has_scalars) in [
+        (
+            vec![floats.clone(), TensorSpec::new("n", Int32, [1_000])],
+            true,
+        ),
+        (vec![floats, TensorSpec::new("n", Int32, [9_000])], false),
+        (vec![TensorSpec::new("n", Int32, [2])], false),
+    ] {
+        let schema = build_schema(8, 3, 1.0, &specs);
+        assert_eq!(schema.value_type() != ValueType::Integers, has_scalars);
+        let tensors = Vec::from_iter(specs.iter().map(|spec| match spec.dtype {
+            Int32 => Tensor::new("n", &spec.shape[..], vec![i32::MIN; spec.shape[0]]),
+            _ => Tensor::new("w", [2], vec![0.0; 2]),
+        }));
+        let sum = add_updates(&schema, [(tensors.clone(), 3), (tensors.clone(), 2)]);
+        assert_eq!(schema.decode(&sum).unwrap().tensors, tensors);
+    }
+}
+
+/// A device recognizes an update by the hash of its values. Release 0.4.0 gave these hashes.
+#[test]
+fn a_version_2_schema_keeps_its_digest_and_its_values() {
+    let (schema, tensors) = build_model();
+    let schema = convert_to_version_2(&schema);
+    let update = schema
+        .encode(&tensors, 7, &derive_key(0), Model::None)
+        .unwrap();
+    let values_digest = Digest::hash_bytes(bytemuck::cast_slice(&update.values));
+    assert_eq!(
+        [schema.digest(), values_digest].map(|digest| digest.to_string()),
+        [
+            "9b5b296649db2391e890401c3df92ca9e9841ade93284722eefaf7e4ababb336",
+            "03265b92f97e25fea51bf5d7fb9f02346eb5f2bbf7f0b539c13d964a5a16393d"
+        ]
+    );
 }

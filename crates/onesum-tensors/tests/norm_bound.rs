@@ -1,11 +1,14 @@
-//! Honest updates fit the schema's norm bound, and no accepted upload exceeds its share of the mean.
+//! Honest updates fit the task's bounds, and no accepted upload exceeds its share of the mean.
 
-use onesum_crypto::{ClippedUpdate, Layout, MAX_CLIENTS};
-use onesum_protocol::SigningKey;
+mod support;
+
+use onesum_crypto::MAX_CLIENTS;
+use onesum_protocol::{SigningKey, Task};
 use onesum_tensors::DataType::{Float64, Int32};
 use onesum_tensors::{Model, Schema, SchemaParameters, Tensor, TensorSpec, Values};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use support::{build_task, convert_to_version_2, is_within_bounds, list_runs};
 
 const CLIP: f64 = 0.5;
 const MAX_MAGNITUDE: i32 = 5;
@@ -42,6 +45,7 @@ fn list_schemas() -> Vec<(Schema, usize)> {
             for clip_norm in [None, Some(1e-3), Some(0.7), Some(1e9)] {
                 for float_count in [1, 50, 3_000] {
                     let schema = build_schema(value_bits, max_weight, clip_norm, float_count);
+                    schemas.push((convert_to_version_2(&schema), float_count));
                     schemas.push((schema, float_count));
                 }
             }
@@ -77,13 +81,33 @@ fn compute_norm(values: impl IntoIterator<Item = f64>) -> f64 {
     squares.sum::<f64>().sqrt()
 }
 
+/// Returns the longest accepted upload that has the direction of `update` in each run.
+fn stretch_runs(task: &Task, update: &[i32], sign: f64) -> Vec<i64> {
+    let stretch_run = |(range, bound): (std::ops::Range<usize>, u64)| {
+        let run: &[i32] = &update[range];
+        let norm = compute_norm(run.iter().map(|&value| value.into())).max(1.0);
+        run.iter()
+            .map(move |&value| (sign * 3.0 * bound as f64 / norm * f64::from(value)) as i64)
+    };
+    list_runs(task.layout())
+        .into_iter()
+        .flat_map(stretch_run)
+        .collect()
+}
+
+fn add_hostile_upload(honest: &[i32], hostile: Vec<i64>) -> Vec<i64> {
+    let pairs = honest.iter().zip(hostile);
+    pairs
+        .map(|(&value, hostile)| i64::from(HONEST_COUNT) * i64::from(value) + hostile)
+        .collect()
+}
+
 #[test]
 fn the_largest_honest_update_is_within_the_norm_bound() {
     let mut rng = StdRng::seed_from_u64(1);
-    let sparse = (build_schema(2, 1, Some(1e-3), 1 << 20), 1 << 20);
-    for (schema, float_count) in list_schemas().into_iter().chain([sparse]) {
-        let norm_bound = schema.select_norm_bound(None).ok();
-        let layout = Layout::new(schema.dimension(), 32, MAX_CLIENTS, norm_bound).unwrap();
+    let sparse = build_schema(2, 1, Some(1e-3), 1 << 20);
+    let sparse = [convert_to_version_2(&sparse), sparse].map(|schema| (schema, 1 << 20));
+    for (schema, float_count) in list_schemas().into_iter().chain(sparse) {
         let floats: Vec<_> = (0..float_count)
             .map(|_| rng.random_range(-9.0..9.0))
             .collect();
@@ -93,9 +117,8 @@ fn the_largest_honest_update_is_within_the_norm_bound() {
             -MAX_MAGNITUDE,
             schema.parameters().max_weight,
         );
-        assert_eq!(
-            ClippedUpdate::check(&layout, &update, &[]),
-            Ok(false),
+        assert!(
+            is_within_bounds(&build_task(&schema, MAX_CLIENTS), &update),
             "{schema:?}"
         );
     }
@@ -111,7 +134,12 @@ fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
             ..
         } = *schema.parameters();
         let max_norm = (CLIP * (float_count as f64).sqrt()).min(clip_norm.unwrap_or(f64::MAX));
-        let accepted_norm = 2.9 * schema.select_norm_bound(None).unwrap() as f64;
+        let task = build_task(&schema, 65_535);
+        // A task of integers bounds each run as if it held the whole update.
+        let factor = match task.parameters().norm_bound {
+            Some(_) => 6.2 * (task.layout().run_count() as f64).sqrt(),
+            None => 8.0,
+        };
         let weight_direction = encode_update(&schema, &vec![0.0; float_count], 0, max_weight);
         for weight in [
             max_weight,
@@ -120,15 +148,17 @@ fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
         ] {
             let floats = vec![[0.01, CLIP][rng.random_range(0..2)]; float_count];
             let honest = encode_update(&schema, &floats, 3, weight);
-            let honest_sum: Vec<_> = (honest.iter())
-                .map(|&value| i64::from(value) * i64::from(HONEST_COUNT))
-                .collect();
-            let (honest_mean, _) = decode_sum(&schema, &honest_sum);
+            let (honest_mean, _) =
+                decode_sum(&schema, &add_hostile_upload(&honest, vec![0; honest.len()]));
             let share = f64::from(max_weight) / (f64::from(weight) * f64::from(HONEST_COUNT));
-            let max_shift = 6.0 * max_norm * share;
+            let max_shift = factor * max_norm * share;
 
-            let mut directions = vec![weight_direction.clone(), vec![0; schema.dimension()]];
-            directions[1][schema.dimension() - 1] = 1;
+            let mut directions = vec![weight_direction.clone(); 2];
+            let with_integer =
+                encode_update(&schema, &vec![0.0; float_count], MAX_MAGNITUDE, max_weight);
+            for (value, with_integer) in directions[1].iter_mut().zip(with_integer) {
+                *value = with_integer - *value;
+            }
             directions.push(encode_update(
                 &schema,
                 &vec![-CLIP; float_count],
@@ -137,11 +167,7 @@ fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
             ));
             directions.push((0..schema.dimension()).map(|_| rng.random()).collect());
             for (direction, sign) in directions.iter().flat_map(|d| [(d, 1.0), (d, -1.0)]) {
-                let scale =
-                    sign * accepted_norm / compute_norm(direction.iter().map(|&v| v.into()));
-                let sum: Vec<_> = (honest_sum.iter().zip(direction))
-                    .map(|(total, &value)| total + (f64::from(value) * scale) as i64)
-                    .collect();
+                let sum = add_hostile_upload(&honest, stretch_runs(&task, direction, sign));
                 let (mean, integer) = decode_sum(&schema, &sum);
                 let shift = compute_norm(mean.iter().zip(&honest_mean).map(|(a, b)| a - b));
                 assert!(shift <= max_shift, "{shift} > {max_shift} in {schema:?}");
@@ -155,18 +181,17 @@ fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
 }
 
 #[test]
-fn the_weight_of_an_accepted_upload_counts_as_about_four_members_at_most() {
+fn the_weight_of_an_accepted_upload_counts_as_about_three_members_at_most() {
     let schema = build_schema(32, 600, None, 4);
-    let accepted_norm = 2.9 * schema.select_norm_bound(None).unwrap() as f64;
-    let weight_direction = encode_update(&schema, &[0.0; 4], 0, 600);
-    let scale = accepted_norm / compute_norm(weight_direction.iter().map(|&value| value.into()));
+    let (task, weight_direction) = (
+        build_task(&schema, 65_535),
+        encode_update(&schema, &[0.0; 4], 0, 600),
+    );
     let honest = encode_update(&schema, &[0.01; 4], 0, 600);
     for sign in [1.0, -1.0] {
-        let sum: Vec<_> = (honest.iter().zip(&weight_direction))
-            .map(|(&a, &b)| 1_000 * i64::from(a) + (sign * scale * f64::from(b)) as i64)
-            .collect();
+        let sum = add_hostile_upload(&honest, stretch_runs(&task, &weight_direction, sign));
         let (mean, _) = decode_sum(&schema, &sum);
-        assert!((mean[0] / 0.01 - 1.0).abs() < 0.0043, "{mean:?}");
+        assert!((mean[0] / 0.01 - 1.0).abs() < 0.0033, "{mean:?}");
     }
 }
 
@@ -174,11 +199,12 @@ fn the_weight_of_an_accepted_upload_counts_as_about_four_members_at_most() {
 #[should_panic(expected = "known issue: one weight scales the mean")]
 fn one_weight_scales_the_mean_by_under_a_percent_if_typical_weights_are_small() {
     let schema = build_schema(32, 60_000, None, 4);
-    let norm_bound = schema.select_norm_bound(None).ok();
-    let layout = Layout::new(schema.dimension(), 32, MAX_CLIENTS, norm_bound).unwrap();
     let mut hostile = encode_update(&schema, &[0.0; 4], 0, 60_000);
     hostile.iter_mut().for_each(|value| *value = -*value);
-    assert_eq!(ClippedUpdate::check(&layout, &hostile, &[]), Ok(false));
+    assert!(is_within_bounds(
+        &build_task(&schema, MAX_CLIENTS),
+        &hostile
+    ));
 
     let honest = encode_update(&schema, &[0.01; 4], 0, 600);
     let sum: Vec<_> = (honest.iter().zip(&hostile))
@@ -202,10 +228,10 @@ fn a_permitted_update_scales_the_mean_as_far_as_any_accepted_weight() {
             .collect();
         decode_sum(&schema, &sum).0[0] / 0.01
     };
-    let hostile_factor = compute_factor(encode_update(&schema, &[0.0; 4], 0, 60_000), -4.21);
+    let hostile_factor = compute_factor(encode_update(&schema, &[0.0; 4], 0, 60_000), -3.21);
     let permitted_factor = compute_factor(encode_update(&schema, &[0.1; 4], 0, 60_000), 1.0);
     assert!(
-        1.7 < hostile_factor && hostile_factor < permitted_factor,
+        1.4 < hostile_factor && hostile_factor < permitted_factor,
         "{hostile_factor}, {permitted_factor}"
     );
 }
@@ -214,18 +240,17 @@ fn a_permitted_update_scales_the_mean_as_far_as_any_accepted_weight() {
 fn only_a_large_model_trades_precision_for_upload_size() {
     // The float count, `max_weight` and `clip_norm`; then the expected bits and units of 10 kB.
     for (float_count, max_weight, clip_norm, expected) in [
-        (1_000_000, 1_000, None, (32, 881)),
-        (2_000_000, 1_000, None, (19, 1_399)),
-        (2_000_000, 1_000, Some(10.0 * CLIP), (26, 1_399)),
-        (2_000_000, 60_000, Some(10.0 * CLIP), (26, 1_399)),
-        (2_000_000, 60_000, None, (24, 1_550)),
-        (2_000_000, u32::MAX >> 1, None, (32, 1_753)),
-        (4_000_000, 1_000, None, (23, 3_079)),
+        (500_000, 1_000, None, (32, 350)),
+        (2_000_000, 1, Some(CLIP), (13, 642)),
+        (2_000_000, 10, Some(10.0 * CLIP), (10, 652)),
+        (2_000_000, 1_000, Some(10.0 * CLIP), (17, 829)),
+        (2_000_000, 1_000, None, (19, 1_086)),
+        (2_000_000, 60_000, None, (24, 1_232)),
+        (2_000_000, u32::MAX >> 1, None, (32, 1_359)),
+        (4_000_000, 1, Some(CLIP), (12, 1_256)),
     ] {
         let schema = build_schema(32, max_weight, clip_norm, float_count).limit_upload_size();
-        let norm_bound = schema.select_norm_bound(None).ok();
-        let layout = Layout::new(schema.dimension(), 32, 65_535, norm_bound).unwrap();
-        let size = (layout.upload_size() + 5_000) / 10_000;
+        let size = (build_task(&schema, 65_535).compute_upload_size(4) + 5_000) / 10_000;
         assert_eq!((schema.parameters().value_bits, size), expected);
     }
 }

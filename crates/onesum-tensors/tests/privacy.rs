@@ -1,14 +1,17 @@
 //! Noise, metrics and the accounting. Noise is not seeded, so each tolerance is at least six standard
 //! deviations.
 
+mod support;
+
 use std::collections::BTreeMap;
 
-use onesum_crypto::{ClippedUpdate, Layout, MAX_CLIENTS};
+use onesum_crypto::MAX_CLIENTS;
 use onesum_protocol::{SigningKey, Update};
 use onesum_tensors::{
-    DataType, EncodeError, EncodedUpdate, Guarantee, Model, Schema, SchemaParameters, Tensor,
-    TensorSpec, Values, WeightedMean,
+    DataType, EncodeError, EncodedUpdate, EncodedValues, Guarantee, Model, Schema,
+    SchemaParameters, Tensor, TensorSpec, Values, WeightedMean,
 };
+use support::{build_task, convert_to_version_2, is_within_bounds};
 
 const CLIP_NORM: f64 = 2.0;
 const MAX_WEIGHT: u32 = 50;
@@ -29,6 +32,15 @@ fn build_parameters(float_count: usize, noise_multiplier: f64) -> SchemaParamete
 
 fn build_schema(float_count: usize, noise_multiplier: f64) -> Schema {
     Schema::new(build_parameters(float_count, noise_multiplier)).unwrap()
+}
+
+/// Returns both versions, each with the index of its weight and its ratio of all variance to that of the noise.
+fn list_versions(float_count: usize, noise_multiplier: f64) -> [(Schema, usize, f64); 2] {
+    let schema = build_schema(float_count, noise_multiplier);
+    [
+        (convert_to_version_2(&schema), 0, 1.0),
+        (schema, float_count, 25.0 / 24.0),
+    ]
 }
 
 fn encode_update(
@@ -73,18 +85,20 @@ fn compute_mean_square(values: impl ExactSizeIterator<Item = f64>) -> f64 {
 fn the_mean_is_unbiased_and_has_the_stated_noise() {
     // The noise has about 1.1 times the norm of the largest mean.
     let (float_count, noise_multiplier) = (20_000, 8.0);
-    let schema = build_schema(float_count, noise_multiplier);
-    let value = CLIP_NORM / (float_count as f64).sqrt();
-    let floats = vec![3.0 * value; float_count];
-    let mut sum = add_updates(|_| encode_update(&schema, &floats, 1.0, MAX_WEIGHT).unwrap());
-    // A larger weight counts as the most that the members can have, which removes its noise.
-    sum[0] *= 2;
-    let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+    for (schema, weight_index, variance_ratio) in list_versions(float_count, noise_multiplier) {
+        let value = CLIP_NORM / (float_count as f64).sqrt();
+        let floats = vec![3.0 * value; float_count];
+        let mut sum = add_updates(|_| encode_update(&schema, &floats, 1.0, MAX_WEIGHT).unwrap());
+        // A larger weight counts as the most that the members can have, which removes its noise.
+        sum[weight_index] *= 2;
+        let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
 
-    let errors = || get_floats(&mean).iter().map(|mean| mean - value);
-    let deviation = noise_multiplier * CLIP_NORM / f64::from(MEMBER_COUNT);
-    assert!((compute_mean_square(errors()).sqrt() / deviation - 1.0).abs() < 0.03);
-    assert!(errors().sum::<f64>().abs() < 6.0 * deviation * (float_count as f64).sqrt());
+        let errors = || get_floats(&mean).iter().map(|mean| mean - value);
+        let deviation =
+            variance_ratio.sqrt() * noise_multiplier * CLIP_NORM / f64::from(MEMBER_COUNT);
+        assert!((compute_mean_square(errors()).sqrt() / deviation - 1.0).abs() < 0.03);
+        assert!(errors().sum::<f64>().abs() < 6.0 * deviation * (float_count as f64).sqrt());
+    }
 }
 
 #[test]
@@ -113,32 +127,34 @@ fn metrics_and_the_weight_are_averaged_with_and_without_noise() {
 #[test]
 fn the_reported_zcdp_is_that_of_the_encoded_values() {
     const REPEAT_COUNT: usize = 40_000;
-    let schema = build_schema(2, 3.0);
-    let draw = |floats: &[f64], loss, weight| -> Vec<_> {
-        let encode = |_| encode_update(&schema, floats, loss, weight).unwrap();
-        (0..REPEAT_COUNT).map(encode).collect()
-    };
-    let (zeros, largest) = (draw(&[0.0; 2], 0.0, 0), draw(&[9.0, -7.0], 99.0, u32::MAX));
-    let costs = (0..schema.dimension()).map(|index| {
-        let get_value = |update: &EncodedUpdate| f64::from(update.values[index]);
-        let shift = largest.iter().map(get_value).sum::<f64>() / REPEAT_COUNT as f64;
-        shift * shift / (2.0 * compute_mean_square(zeros.iter().map(get_value)))
-    });
-    let measured = costs.sum::<f64>() / f64::from(MEMBER_COUNT);
-    let reported = schema.compute_guarantee(1, 0.0).unwrap().zcdp;
-    assert!(
-        (measured / reported - 1.0).abs() < 0.035,
-        "{measured} {reported}"
-    );
-    // The weight and two metrics add 3/64 to the cost of the Gaussian mechanism.
-    assert!((1.0..1.004).contains(&(reported / ((1.0 + 3.0 / 64.0) / 18.0))));
+    for (schema, _, variance_ratio) in list_versions(2, 3.0) {
+        let draw = |floats: &[f64], loss, weight| -> Vec<_> {
+            let encode = |_| encode_update(&schema, floats, loss, weight).unwrap();
+            (0..REPEAT_COUNT).map(encode).collect()
+        };
+        let (zeros, largest) = (draw(&[0.0; 2], 0.0, 0), draw(&[9.0, -7.0], 99.0, u32::MAX));
+        let costs = (0..schema.dimension()).map(|index| {
+            let get_value = |update: &EncodedUpdate| f64::from(update.values[index]);
+            let shift = largest.iter().map(get_value).sum::<f64>() / REPEAT_COUNT as f64;
+            shift * shift / (2.0 * compute_mean_square(zeros.iter().map(get_value)))
+        });
+        // The guarantee counts no rounding error as noise.
+        let measured = variance_ratio * costs.sum::<f64>() / f64::from(MEMBER_COUNT);
+        let reported = schema.compute_guarantee(1, 0.0).unwrap().zcdp;
+        assert!(
+            (measured / reported - 1.0).abs() < 0.035,
+            "{measured} {reported}"
+        );
+        // The weight and two metrics add 3/64 to the cost of the Gaussian mechanism.
+        assert!((1.0..1.004).contains(&(reported / ((1.0 + 3.0 / 64.0) / 18.0))));
 
-    let repeated = schema.compute_guarantee(30, 0.25).unwrap().zcdp;
-    assert!((repeated / reported - 40.0).abs() < 1e-9);
-    let exact = build_schema(2, 0.0);
-    assert_eq!(exact.compute_guarantee(1, 0.0).unwrap().zcdp, f64::INFINITY);
-    assert_eq!(exact.compute_guarantee(0, 0.0).unwrap().zcdp, 0.0);
-    schema.compute_guarantee(1, 1.0).unwrap_err();
+        let repeated = schema.compute_guarantee(30, 0.25).unwrap().zcdp;
+        assert!((repeated / reported - 40.0).abs() < 1e-9);
+        let exact = build_schema(2, 0.0);
+        assert_eq!(exact.compute_guarantee(1, 0.0).unwrap().zcdp, f64::INFINITY);
+        assert_eq!(exact.compute_guarantee(0, 0.0).unwrap().zcdp, 0.0);
+        schema.compute_guarantee(1, 1.0).unwrap_err();
+    }
 }
 
 #[test]
@@ -165,8 +181,8 @@ fn an_invalid_result_becomes_noise_alone() {
     for (floats, loss) in [([1.0, f64::NAN, 1.0], 1.0), ([1.0; 3], f64::INFINITY)] {
         let update = encode_update(&schema, &floats, loss, MAX_WEIGHT).unwrap();
         assert!(update.invalid_reason.is_some() && update.noise().is_some());
-        // At this noise_multiplier, any valid update has values above 2,000,000.
-        assert!(update.values.iter().all(|value| value.abs() < 10_000));
+        // At this noise_multiplier, any valid update has values above 30,000.
+        assert!(update.values.iter().all(|value| value.abs() < 300));
         assert!(update.values.iter().any(|&value| value != 0));
         encode_update(&build_schema(3, 0.0), &floats, loss, MAX_WEIGHT).unwrap_err();
     }
@@ -198,18 +214,33 @@ fn the_source_hash_depends_on_neither_the_noise_nor_the_metrics() {
 fn the_norm_bound_holds_the_largest_update_and_little_more() {
     for float_count in [1, 1_000, 300_000] {
         for noise_multiplier in [0.0, 0.001, 1.0, 1_000.0] {
-            let schema = build_schema(float_count, noise_multiplier);
-            let norm_bound = schema.select_norm_bound(None).unwrap();
-            let layout = Layout::new(schema.dimension(), 32, MAX_CLIENTS, Some(norm_bound));
-            let floats = vec![-50.0; float_count];
-            let update = encode_update(&schema, &floats, 99.0, MAX_WEIGHT).unwrap();
-            assert_eq!(update.invalid_reason, None);
-            let is_clipped = ClippedUpdate::check(&layout.unwrap(), &update.values, &[]);
-            assert_eq!(is_clipped, Ok(false), "{float_count} {noise_multiplier}");
-            let squares = update.values.iter().map(|&value| f64::from(value).powi(2));
-            assert!(
-                float_count < 300_000 || norm_bound as f64 <= 1.3 * squares.sum::<f64>().sqrt()
-            );
+            for (schema, ..) in list_versions(float_count, noise_multiplier) {
+                let task = build_task(&schema, MAX_CLIENTS);
+                let mut concentrated = vec![0.0; float_count];
+                concentrated[0] = 50.0;
+                for floats in [vec![-50.0; float_count], concentrated] {
+                    let update = encode_update(&schema, &floats, 99.0, MAX_WEIGHT).unwrap();
+                    assert_eq!(update.invalid_reason, None);
+                    assert!(
+                        is_within_bounds(&task, &update.values),
+                        "{float_count} {noise_multiplier}"
+                    );
+                    let layout = task.layout();
+                    let (values, bound) = match task.parameters().norm_bound {
+                        Some(bound) => (&update.values[..], bound),
+                        None => (
+                            &update.values[..layout.values_per_run()],
+                            layout.run_bound(),
+                        ),
+                    };
+                    let squares = values.iter().map(|&value| f64::from(value).powi(2));
+                    assert!(
+                        float_count < 300_000
+                            || floats[0] < 0.0
+                            || bound as f64 <= 1.3 * squares.sum::<f64>().sqrt()
+                    );
+                }
+            }
         }
     }
 }
@@ -221,11 +252,40 @@ fn one_upload_cannot_cancel_the_weight_of_many_members() {
         ..build_parameters(2_000_000, 5.0)
     })
     .unwrap();
-    let accepted_norm = 2.9 * schema.select_norm_bound(None).unwrap() as f64;
-    let mut sum = vec![0; schema.dimension()];
-    sum[0] = accepted_norm as i64;
-    let total_weight = schema.decode(&sum).unwrap().total_weight;
-    assert!(total_weight < 100 * u64::from(MAX_WEIGHT), "{total_weight}");
+    for (schema, weight_index) in [(convert_to_version_2(&schema), 0), (schema, 2_000_000)] {
+        let runs = support::list_runs(build_task(&schema, 65_535).layout());
+        let (_, bound) = runs
+            .into_iter()
+            .find(|(range, _)| range.contains(&weight_index))
+            .unwrap();
+        let mut sum = vec![0; schema.dimension()];
+        sum[weight_index] = 3 * bound as i64;
+        let total_weight = schema.decode(&sum).unwrap().total_weight;
+        assert!(total_weight < 100 * u64::from(MAX_WEIGHT), "{total_weight}");
+    }
+}
+
+/// Otherwise a server could tell a repeated update from another one by the sum's noise.
+#[test]
+fn a_zero_update_has_the_noise_of_an_encoded_one() {
+    const REPEAT_COUNT: usize = 20_000;
+    for (schema, ..) in list_versions(2, 3.0) {
+        let encode = || encode_update(&schema, &[0.0; 2], 0.0, 0).unwrap().values;
+        let encoded = Vec::from_iter((0..REPEAT_COUNT).map(|_| encode()));
+        let drawn = Vec::from_iter(encoded.iter().flat_map(EncodedValues::draw_zero_update));
+        for index in 0..schema.dimension() {
+            let [left, right] = [&encoded, &drawn].map(|updates| {
+                compute_mean_square(updates.iter().map(|values| f64::from(values[index])))
+            });
+            assert!(
+                (left / right - 1.0).abs() < 0.09,
+                "index {index}: {left} {right}"
+            );
+        }
+        let (noise, task) = (encode().noise().unwrap(), build_task(&schema, 65_535));
+        assert!(noise.matches_bounds(task.parameters()));
+        assert!(!noise.matches_bounds(build_task(&build_schema(2, 4.0), 65_535).parameters()));
+    }
 }
 
 #[test]
@@ -271,41 +331,47 @@ fn unusable_noise_settings_name_their_cause() {
 
 #[test]
 fn a_weight_that_noise_explains_gives_no_mean() {
-    let schema = build_schema(4, 5.0);
-    let full_sum = add_updates(|_| encode_update(&schema, &[0.5; 4], 1.0, MAX_WEIGHT).unwrap());
-    // The weight's noise has a standard deviation of 4% of this sum's weight, and twice that with
-    // four times the members.
-    for (percentage, member_count, has_mean) in [
-        (1, MEMBER_COUNT, false),
-        (15, MEMBER_COUNT, false),
-        (30, MEMBER_COUNT, true),
-        (30, 4 * MEMBER_COUNT, false),
-        (100, 4 * MEMBER_COUNT, true),
-    ] {
-        let mut sum = full_sum.clone();
-        sum[0] = sum[0] * percentage / 100;
-        let mean = schema.decode_round(&sum, member_count).unwrap();
-        assert_eq!(mean.total_weight > 0, has_mean, "{percentage}%: {mean:?}");
-        assert_eq!(get_floats(&mean) != [0.0; 4], has_mean, "{mean:?}");
+    for (schema, weight_index, _) in list_versions(4, 5.0) {
+        let full_sum = add_updates(|_| encode_update(&schema, &[0.5; 4], 1.0, MAX_WEIGHT).unwrap());
+        // The weight's noise has a standard deviation of 4% of this sum's weight, and twice that with
+        // four times the members.
+        for (percentage, member_count, has_mean) in [
+            (1, MEMBER_COUNT, false),
+            (15, MEMBER_COUNT, false),
+            (30, MEMBER_COUNT, true),
+            (30, 4 * MEMBER_COUNT, false),
+            (100, 4 * MEMBER_COUNT, true),
+        ] {
+            let mut sum = full_sum.clone();
+            sum[weight_index] = sum[weight_index] * percentage / 100;
+            let mean = schema.decode_round(&sum, member_count).unwrap();
+            assert_eq!(mean.total_weight > 0, has_mean, "{percentage}%: {mean:?}");
+            assert_eq!(get_floats(&mean) != [0.0; 4], has_mean, "{mean:?}");
+        }
+        assert!(schema.decode(&full_sum).unwrap().total_weight > 0);
     }
-    assert!(schema.decode(&full_sum).unwrap().total_weight > 0);
 }
 
 #[test]
 fn a_full_weight_gives_a_mean_under_any_noise() {
-    let schema = build_schema(4, 100.0);
-    let mut sum = vec![0; schema.dimension()];
-    sum[0] = i64::MAX;
-    let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
-    assert_eq!(mean.total_weight, u64::from(MEMBER_COUNT * MAX_WEIGHT));
+    for (schema, weight_index, _) in list_versions(4, 100.0) {
+        let mut sum = vec![0; schema.dimension()];
+        sum[weight_index] = i64::MAX;
+        let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+        assert_eq!(mean.total_weight, u64::from(MEMBER_COUNT * MAX_WEIGHT));
+    }
 }
 
 #[test]
 fn without_a_member_count_the_tensors_show_how_much_noise_the_weight_has() {
-    let schema = build_schema(20_000, 5.0);
-    let mut sum = add_updates(|_| encode_update(&schema, &[0.0; 20_000], 0.0, MAX_WEIGHT).unwrap());
-    assert!(schema.decode(&sum).unwrap().total_weight > 0);
-    // The noise of 144,000 members, of which the weight is about two standard deviations.
-    sum[1..].iter_mut().for_each(|value| *value *= 12);
-    assert_eq!(schema.decode(&sum).unwrap().total_weight, 0);
+    for (schema, weight_index, _) in list_versions(20_000, 5.0) {
+        let mut sum =
+            add_updates(|_| encode_update(&schema, &[0.0; 20_000], 0.0, MAX_WEIGHT).unwrap());
+        assert!(schema.decode(&sum).unwrap().total_weight > 0);
+        // The noise of 144,000 members, of which the weight is about two standard deviations.
+        for (index, value) in sum.iter_mut().enumerate() {
+            *value *= if index == weight_index { 1 } else { 12 };
+        }
+        assert_eq!(schema.decode(&sum).unwrap().total_weight, 0);
+    }
 }

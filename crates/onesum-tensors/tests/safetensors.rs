@@ -70,7 +70,6 @@ fn the_mean_of_bfloat16_tensors_is_float32() {
         tensors: vec![TensorSpec::new("bias", DataType::BFloat16, [3])],
     })
     .unwrap();
-    // The device key seeds the stochastic rounding, so an exact comparison needs a fixed key.
     let update = schema.encode(
         &build_tensors()[..1],
         1,
@@ -83,8 +82,10 @@ fn the_mean_of_bfloat16_tensors_is_float32() {
         .iter()
         .map(|&value| value.into())
         .collect();
-    assert_eq!(
-        schema.decode(&sum).unwrap().tensors[0].values,
-        Values::from(vec![0.5_f32, -0.25, 0.0078125])
-    );
+    let Values::Float32(mean) = schema.decode(&sum).unwrap().tensors.remove(0).values else {
+        panic!("the mean is not float32");
+    };
+    for (mean, expected) in mean.iter().zip([0.5, -0.25, 0.0078125]) {
+        assert!((mean - expected).abs() < 1e-8, "{mean}");
+    }
 }

@@ -1,5 +1,8 @@
 //! The schema's file form, its digest and its validation.
 
+#[allow(dead_code, reason = "each test program uses a part")]
+mod support;
+
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{Digest, TaskParameters};
 use onesum_tensors::{DataType, Schema, SchemaError, SchemaParameters, TaskMismatch, TensorSpec};
@@ -33,16 +36,27 @@ fn the_digest_covers_the_documented_bytes() {
     assert_eq!(Schema::from_json(&schema.to_json()), Ok(schema));
 
     for (fields, suffix) in [
-        (r#"2, "noise_multiplier": 0"#, &b"\0\0\0\0\0\0"[..]),
+        (r#""noise_multiplier": 0"#, &b"\0\0\0\0\0\0"[..]),
         (
-            r#"2, "noise_multiplier": 0, "clip_norm": 0.5, "metrics": {"m": 2}"#,
+            r#""noise_multiplier": 0, "clip_norm": 0.5, "metrics": {"m": 2}"#,
             b"\x01\0\0\0\0\0\0\xe0\x3f\0\x01\0\0\0\x01\0\0\0m\0\0\0\0\0\0\0\x40",
         ),
     ] {
-        let schema = edit_schema(r#""version": 1"#, &format!(r#""version": {fields}"#)).unwrap();
-        let bytes = [&bytes.concat(), suffix].concat();
-        let expected = Digest(blake3::derive_key("onesum v2 tensor schema", &bytes));
-        assert_eq!(schema.digest(), expected);
+        for version in [2, 3] {
+            let schema = edit_schema(
+                r#""version": 1"#,
+                &format!(r#""version": {version}, {fields}"#),
+            )
+            .unwrap();
+            let (context, bytes) = (
+                format!("onesum v{version} tensor schema"),
+                [&bytes.concat(), suffix].concat(),
+            );
+            assert_eq!(
+                schema.digest(),
+                Digest(blake3::derive_key(&context, &bytes))
+            );
+        }
     }
 }
 
@@ -111,7 +125,7 @@ fn another_model_version_is_refused_even_at_the_same_dimension() {
 #[test]
 fn a_norm_bound_that_would_erase_updates_is_refused() {
     let old = Schema::from_json(SCHEMA_JSON).unwrap();
-    let new = Schema::new(old.parameters().clone()).unwrap();
+    let new = support::convert_to_version_2(&Schema::new(old.parameters().clone()).unwrap());
     let build_task = |schema: &Schema, norm_bound| {
         let fixture = Fixture::with_parameters(|task| {
             (task.dimension, task.norm_bound) = (schema.dimension() as u32, norm_bound);
@@ -128,7 +142,7 @@ fn a_norm_bound_that_would_erase_updates_is_refused() {
         Err(SchemaError::ObsoleteVersion)
     );
 
-    let expected = new.select_norm_bound(None).unwrap();
+    let expected = new.select_norm_bound(None).unwrap().unwrap();
     assert_eq!(new.check_task(&build_task(&new, Some(expected))), Ok(()));
     for actual in [None, Some(5), Some(expected + 1)] {
         assert_eq!(
@@ -153,12 +167,37 @@ fn a_norm_bound_that_would_erase_updates_is_refused() {
 }
 
 #[test]
+fn a_task_of_floats_needs_the_version_and_the_value_type_of_its_schema() {
+    let schema = Schema::new(Schema::from_json(SCHEMA_JSON).unwrap().parameters().clone()).unwrap();
+    assert_eq!(schema.select_norm_bound(None), Ok(None));
+    assert_eq!(
+        schema.select_norm_bound(Some(5)),
+        Err(SchemaError::ConflictingNormBound(5))
+    );
+    assert_eq!(
+        schema.check_task(&support::build_task(&schema, 1_000)),
+        Ok(())
+    );
+    let old_task = support::build_task(&support::convert_to_version_2(&schema), 1_000);
+    assert_eq!(schema.check_task(&old_task), Err(TaskMismatch::Version2));
+    let fixture = Fixture::with_parameters(|task| {
+        (task.dimension, task.schema_digest) = (schema.dimension() as u32, Some(schema.digest()));
+    });
+    assert!(matches!(
+        schema.check_task(&fixture.trust.task),
+        Err(TaskMismatch::ValueType { .. })
+    ));
+}
+
+#[test]
 fn a_clip_norm_that_makes_a_step_exceed_a_clip_is_refused() {
     let text = r#"{"version": 2, "noise_multiplier": 0, "value_bits": 32, "max_weight": 1, "clip": 1e6, "clip_norm": 1e6,
         "tensors": [{"name": "large", "dtype": "float32", "shape": [4]},
                     {"name": "small", "dtype": "float32", "shape": [4], "clip": 1e-6}]}"#;
-    let message = Schema::from_json(text).unwrap_err().to_string();
-    assert!(message.contains("tensor \"small\" is 1e-6"), "{message}");
+    for text in [text, &text.replace(": 2,", ": 3,")] {
+        let message = Schema::from_json(text).unwrap_err().to_string();
+        assert!(message.contains("tensor \"small\" is 1e-6"), "{message}");
+    }
 }
 
 #[test]
@@ -166,13 +205,13 @@ fn an_invalid_schema_is_refused_with_its_cause() {
     for (from, to, expected) in [
         (
             "\"version\": 1",
-            "\"version\": 3, \"new\": 0",
-            "format version 3",
+            "\"version\": 4, \"new\": 0",
+            "format version 4",
         ),
         (
             "\"version\": 1",
             "\"version\": 1, \"clip_norm\": 1",
-            "set \"version\" to 2",
+            "set \"version\" to 3",
         ),
         (
             "\"version\": 1",
@@ -217,7 +256,11 @@ fn a_mutated_schema_is_refused_or_round_trips() {
         "\"version\": 1",
         "\"version\": 2, \"noise_multiplier\": 0, \"clip_norm\": 0.7",
     );
-    for text in [SCHEMA_JSON, &version_2] {
+    for text in [
+        SCHEMA_JSON,
+        &version_2,
+        &version_2.replace("\": 2,", "\": 3,"),
+    ] {
         let accepted_count = generate_mutants(text.as_bytes(), 50_000)
             .filter_map(|bytes| Schema::from_json(&String::from_utf8_lossy(&bytes)).ok())
             .inspect(|schema| {

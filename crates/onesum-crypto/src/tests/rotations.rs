@@ -123,7 +123,7 @@ fn an_update_that_rotates_into_one_run_is_clipped_instead_of_refused() {
     let layout = create_float_layout(dimension);
     let (table, run_length) = (CommitmentTable::new(&layout), layout.values_per_run());
     let mut target = vec![0.5; dimension];
-    target[..run_length].fill(7.0);
+    target[..run_length].fill(1.5 * f64::from(LEVEL));
     let mut update = target;
     Rotation::new(dimension, &[0; 32]).restore_sum(&mut update);
     let squared_norm: f64 = update.iter().map(|value| value * value).sum();

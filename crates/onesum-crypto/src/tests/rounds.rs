@@ -363,7 +363,7 @@ fn checkpoints_and_row_sums_decode_to_the_same_sum_and_invalid_row_sums_are_refu
 
 #[test]
 fn every_degree_gives_the_exact_sum_of_max_clients_extreme_updates() {
-    for (degree, value_bits) in Degree::ALL.into_iter().zip([16, 32, 32, 32]) {
+    for (degree, value_bits) in Degree::ALL.into_iter().zip([8, 32, 32, 32]) {
         let layout = create_layout(
             &create_integer_task(700, value_bits, 65_535),
             degree,

@@ -1,9 +1,9 @@
 //! Verifies the rounds of `test-vectors/crypto-v1.json`, which version 1 wrote.
 
 use hex::FromHex;
+use onesum_crypto::Backend;
 use onesum_crypto::v1::*;
 use onesum_crypto::v2::Commitment;
-use onesum_crypto::{Backend};
 use serde_json::{Value, json};
 
 use crate::{get_value_range, reference};
