@@ -1,5 +1,7 @@
 //! What a replica had decided under release 0.4.0 or earlier, and which genesis may continue it.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Certificate, Digest, Genesis, GenesisTask, Hashable, Outcome, PublicKey, RoundNumber, Task,
@@ -19,6 +21,9 @@ pub struct EarlierState {
     pub first_unused_round: RoundNumber,
     /// The digest of the outcome before `next_round`, if the state has that.
     pub last_outcome_digest: Option<Digest>,
+    /// Whether the state may be older than one that the replica has stored. A genesis that reuses
+    /// its round numbers then leaves the replica unconfirmed.
+    pub is_unconfirmed: bool,
 }
 
 impl EarlierState {
@@ -37,7 +42,7 @@ impl EarlierState {
             })
     }
 
-    /// Checks that `genesis` continues from the replica's last outcome, or from a later certified one.
+    /// Checks that `genesis` repeats no round, and claims no outcome that is not certified.
     /// `task` and `owner_keys` are those of the trust file.
     pub(crate) fn check_genesis(
         &self,
@@ -46,12 +51,14 @@ impl EarlierState {
         last_outcome: Option<&Certificate<Outcome>>,
     ) -> Result<(), Refusal> {
         let (start, next_round) = (self.check_first_round(genesis)?, self.next_round);
-        let is_continued = if start.gap_start == next_round {
-            (self.last_outcome_digest).is_none_or(|digest| digest == start.last_outcome_digest)
-        } else {
-            start.gap_start > next_round
-                && legacy::verify_epochs(&genesis.earlier_epochs, task, owner_keys)
-                    .is_ok_and(|task| is_certified(&task, start, last_outcome))
+        let is_continued = match start.gap_start.cmp(&next_round) {
+            // The gap then covers the replica's later outcomes, whose certificates stand.
+            Ordering::Less => true,
+            Ordering::Equal => {
+                (self.last_outcome_digest).is_none_or(|digest| digest == start.last_outcome_digest)
+            }
+            Ordering::Greater => legacy::verify_epochs(&genesis.earlier_epochs, task, owner_keys)
+                .is_ok_and(|task| is_certified(&task, start, last_outcome)),
         };
         if !is_continued {
             return Err(Refusal::EarlierState(format!(

@@ -60,9 +60,9 @@ impl Provision {
         }
     }
 
-    /// Returns the public part of a [`StoredState::Current`] that opens.
+    /// Returns the public part of the stored state if that opens, even if it is a copy.
     pub fn summarize_state(&self) -> Option<StateSummary> {
-        let StoredState::Current(bytes) = &self.stored_state else {
+        let (StoredState::Current(bytes) | StoredState::Foreign(bytes)) = &self.stored_state else {
             return None;
         };
         let sealer = Sealer::new(&self.root_secret, &self.build_task().ok()?);
@@ -168,7 +168,10 @@ impl StoredState {
                 (opened.log, opened.is_restored) = (log, true);
             }
         } else {
-            opened.state.earlier_state = state.earlier_state;
+            opened.state.earlier_state = state.earlier_state.map(|copied| EarlierState {
+                is_unconfirmed: true,
+                ..copied
+            });
             let log = log.ok().flatten();
             opened.copied_state = log.and_then(|log| Some(log.state()?.certified().clone()));
         }

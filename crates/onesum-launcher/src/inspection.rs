@@ -9,7 +9,7 @@ use crate::StateFile;
 use crate::host_memory::StateVersion;
 use crate::platform::PlatformSecretFile;
 
-/// Returns the public part of a replica's state, or `None` if the replica is running or has no
+/// Returns the public part of a replica's state, even of a copy, or `None` if the replica is running or has no
 /// readable state. It changes nothing on disk.
 pub fn inspect_state(
     trust: &Trust,
@@ -17,8 +17,11 @@ pub fn inspect_state(
     state_directory: &Path,
 ) -> Option<StateSummary> {
     let secret_file = PlatformSecretFile::lock(platform_secret).ok()?;
-    let stored_state = StateFile::new(state_directory).load_state().ok()?;
-    let mut sealed_state = stored_state.into_current()?;
+    let (StoredState::Current(mut sealed_state) | StoredState::Foreign(mut sealed_state)) =
+        StateFile::new(state_directory).load_state().ok()?
+    else {
+        return None;
+    };
     StateVersion::take_prefix(&mut sealed_state);
     // The platform secret stays on the locked stack. The state is zeroized before the call returns.
     let summary = secret_file.use_secret(|secret| {

@@ -120,7 +120,7 @@ impl Replica {
     /// Creates, steps or erases the ratchets, after the log has adopted another state.
     fn follow_state(&mut self, previous_recovery_count: Option<u32>) {
         self.follow_chain();
-        self.state.earlier_state = None;
+        let earlier_state = self.state.earlier_state.take();
         let Some(verified) = self.log.state().filter(|_| self.log.is_member()) else {
             return self.leave_log();
         };
@@ -130,6 +130,9 @@ impl Replica {
         if is_signer {
             (self.state.membership, self.is_caught_up) = (None, false);
         }
+        // Only a genesis with count 0 continues the round numbers of a state that may be reverted.
+        let may_be_reverted = state.recovery_count == 0
+            && earlier_state.is_some_and(|earlier| earlier.is_unconfirmed);
         let membership = self.state.membership.get_or_insert_with(|| Membership {
             is_admitted: is_signer,
             needs_repair: !is_signer,
@@ -147,7 +150,8 @@ impl Replica {
                         secret,
                     },
                     watermarks: BTreeMap::new(),
-                    unconfirmed_start: (!membership.is_admitted).then_some(self.boot_nonce),
+                    unconfirmed_start: (may_be_reverted || !membership.is_admitted)
+                        .then_some(self.boot_nonce),
                 }
             });
             record.advance_to(task.next_round);
@@ -198,7 +202,7 @@ impl Replica {
         let proposal_digest = link.proposal.digest();
         if (self.log.is_member() || awaits_link)
             && signed_digest != Some(link.digest())
-            && self.permit != Some(proposal_digest)
+            && (self.permit != Some(proposal_digest) || self.log.has_used_permit(proposal_digest))
         {
             return Err(Refusal::RecoveryNotPermitted { proposal_digest });
         }

@@ -45,6 +45,7 @@ impl StateV1 {
             next_round,
             first_unused_round: next_round.advance_by((!self.votes.is_empty).into()),
             last_outcome_digest: self.last_outcome.map(|last| last.0.statement.digest()),
+            is_unconfirmed: false,
         };
         build_state(earlier_state, None)
     }
@@ -91,7 +92,7 @@ pub(super) enum StateV4 {
         progress: Progress<Acceptor>,
         ledger_mark: Option<Signed<LedgerMark>>,
         _export_count: u64,
-        _unconfirmed_start: Option<Digest>,
+        unconfirmed_start: Option<Digest>,
     },
 }
 
@@ -103,6 +104,7 @@ impl StateV4 {
             next_round: first_round,
             first_unused_round: first_round,
             last_outcome_digest: previous_outcome.map(|last| last.statement.digest()),
+            is_unconfirmed: false,
         };
         match self {
             Self::Generating {
@@ -115,8 +117,15 @@ impl StateV4 {
                 ratchet,
                 progress,
                 ledger_mark,
+                unconfirmed_start,
                 ..
-            } => build_state(progress.summarize(format_version, &ratchet), ledger_mark),
+            } => {
+                let earlier_state = EarlierState {
+                    is_unconfirmed: unconfirmed_start.is_some(),
+                    ..progress.summarize(format_version, &ratchet)
+                };
+                build_state(earlier_state, ledger_mark)
+            }
         }
     }
 }
@@ -155,6 +164,7 @@ impl<A> Progress<A> {
             first_unused_round: (receipted_rounds.chain(voted_round).max())
                 .map_or(next_round, RoundNumber::next),
             last_outcome_digest: (self.last_outcome.as_ref()).map(|last| last.statement.digest()),
+            is_unconfirmed: false,
         }
     }
 }
