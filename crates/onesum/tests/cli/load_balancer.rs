@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use onesum_client::{Client, MemoryDevice, ROUTE_HEADER, SubmitOptions, Wait, prepare_upload};
 use onesum_cluster::{Cluster, Enroller, InitOptions};
-use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber, api};
+use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber, api};
 use onesum_testing::wait_until_async;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method};
@@ -199,7 +199,7 @@ async fn outcomes_are_served_while_no_aggregator_is_ready() {
     workspace.expect_success("close 1 --config task/aggregator-0/config.toml");
     let outcome = client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal);
     timeout(TIMEOUT, outcome).await.unwrap().unwrap();
-    for index in 0..REPLICA_COUNT {
+    for index in 0..InitOptions::DEFAULT.replica_count {
         cluster.kill(&format!("enclave-{index}")).unwrap();
     }
 

@@ -160,10 +160,7 @@ async fn certificates_inside_a_gap_are_repaired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_approves_no_replacement_without_a_second_copy_or_a_ledger() {
-    let mut service = Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(Backend::Local)
-    });
+    let mut service = Service::create(build_options(Backend::Local));
     service.expect_operator_failure("repair", "the ledger is empty");
     service.edit_storage_plan(|plan| {
         (plan.stores[1..].iter_mut()).for_each(|store| store.is_archive = false)

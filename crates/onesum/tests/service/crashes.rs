@@ -1,17 +1,15 @@
 //! SIGKILL of aggregators, replicas and launchers.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_cluster::Backend;
-use onesum_protocol::{MAX_BATCH_SIZE, UploadPrefix};
-use onesum_quorum::QuorumError;
-use onesum_quorum::testing::MemoryBatches;
+use onesum_quorum::{QuorumError, StoredBatch};
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, apply_timeout, build_options};
+use crate::phones::{certify_phones, release_batches};
 use crate::support::{is_alive, send_signal};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,23 +63,11 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
     let phones = service.prepare_phones(&round, FLOOR + 1);
     // The difference of these sets' sums would be the first phone's update.
     let quorum = service.connect_quorum(trust.clone());
-    let [first_set, second_set] = [(); 2].map(|()| Arc::new(MemoryBatches::default()));
-    for (index, phones) in [&phones[..1]].into_iter().chain(phones[1..].chunks(MAX_BATCH_SIZE)).enumerate() {
-        let prefixes = Vec::from_iter(phones.iter().map(|phone| {
-            let prefix = &phone.upload.body[..round.body_offset()];
-            UploadPrefix::parse(&round, &phone.upload.ticket.entry, prefix).unwrap()
-        }));
-        let batch = quorum.certify_batch(&round, &prefixes).await.unwrap().batch.unwrap();
-        first_set.push_batch(batch.clone());
-        if index > 0 {
-            second_set.push_batch(batch);
-        }
-    }
+    let second_set = certify_phones(&quorum, &round, &phones[1..]).await;
+    let first_set = [certify_phones(&quorum, &round, &phones[..1]).await, second_set.clone()].concat();
 
-    let release_key = async |service: &Service, batches: &Arc<MemoryBatches>| {
-        let (quorum, members) = (service.connect_quorum(trust.clone()), batches.get_members(round.number()));
-        let released = quorum.release_sums(&round, &members, batches.clone()).await?;
-        Ok(released.release)
+    let release_key = async |service: &Service, batches: &[StoredBatch]| {
+        release_batches(&service.connect_quorum(trust.clone()), &round, batches).await
     };
     let release = release_key(&service, &first_set).await.unwrap();
     assert_conflict(release_key(&service, &second_set).await.unwrap_err());

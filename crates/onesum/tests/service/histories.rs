@@ -36,10 +36,7 @@ async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> Stri
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
-    let mut service = Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(Backend::Local)
-    });
+    let mut service = Service::create(build_options(Backend::Local));
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let published = service.fill_round(1, FLOOR).await;
@@ -221,7 +218,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     empty_directory(&service.cluster.get_data_directory(ENCLAVES[3]));
     service.cluster.start(ENCLAVES[3]).unwrap();
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    let fetch_epoch = async || Some(quorum.inspect_replica(3).await.ok()?.task.epoch_number());
+    let fetch_epoch = async || Some(quorum.inspect_replica(3).await.ok()?.trust.task.epoch_number());
     wait_for_value(fetch_epoch).await;
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
@@ -259,7 +256,7 @@ async fn a_replica_with_an_earlier_or_empty_disk_joins_the_recovered_epoch_of_et
         service.start_nodes().await;
         wait_until_async("the replica has the state of epoch 1", async || {
             (quorum.inspect_replica(3).await)
-                .is_ok_and(|records| records.has_state && records.task.epoch_number() == 1)
+                .is_ok_and(|records| records.is_member && records.trust.task.epoch_number() == 1)
         })
         .await;
     }

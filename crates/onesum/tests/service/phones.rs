@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
-use onesum_protocol::{Device, Hashable, Receipt, Round, Trust};
+use onesum_protocol::{Device, Hashable, MAX_BATCH_SIZE, Receipt, Release, Round, Trust, UploadPrefix};
+use onesum_quorum::testing::MemoryBatches;
+use onesum_quorum::{Quorum, QuorumError, StoredBatch};
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -33,6 +36,29 @@ pub fn prepare_phones(round: &Round, devices: &[Device]) -> Vec<Arc<Phone>> {
         Arc::new(Phone { update, upload })
     };
     devices.par_iter().enumerate().map(prepare).collect()
+}
+
+/// Has the replicas certify the uploads of `phones`, as an aggregator does.
+pub async fn certify_phones(quorum: &Quorum, round: &Round, phones: &[Arc<Phone>]) -> Vec<StoredBatch> {
+    let parse_prefix = |phone: &Arc<Phone>| {
+        let PreparedUpload { ticket, body, .. } = &phone.upload;
+        UploadPrefix::parse(round, &ticket.entry, &body[..round.body_offset()]).unwrap()
+    };
+    let certifications = phones.chunks(MAX_BATCH_SIZE).map(async |phones| {
+        let prefixes = Vec::from_iter(phones.iter().map(parse_prefix));
+        let certification = quorum.certify_batch(round, &prefixes).await.unwrap();
+        assert!(certification.rejections.is_empty());
+        certification.batch.unwrap()
+    });
+    apply_timeout(join_all(certifications)).await
+}
+
+/// Asks the replicas for the sums of the members of `batches`, as a finalizer does.
+pub async fn release_batches(quorum: &Quorum, round: &Round, batches: &[StoredBatch]) -> Result<Release, QuorumError> {
+    let source = Arc::new(MemoryBatches::default());
+    (batches.iter()).for_each(|batch| source.push_batch(round.number(), batch.clone()));
+    let members = source.get_members(round.number());
+    Ok(apply_timeout(quorum.release_sums(round, &members, source)).await?.release)
 }
 
 /// Starts an upload, with the client's retries, in a task of its own.

@@ -11,7 +11,6 @@ use onesum_protocol::api::ErrorCode;
 
 use crate::copies::{
     assert_round_is_in_gap, copy_contents, erase_host_memory, revert_to_snapshot, stop_nodes,
-    wait_for_halt,
 };
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options};
 use crate::recoveries::recover_and_publish;

@@ -16,13 +16,13 @@ use onesum_aggregator::AggregatorConfig;
 use onesum_client::Wait;
 use onesum_cluster::{Backend, Role, layout, read_toml};
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{AbortReason, Digest, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_testing::{wait_for_value, wait_until, wait_until_async};
 use tokio::time::timeout;
 use url::Url;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
-use crate::phones::{Cohort, Phone, list_members, start_upload};
+use crate::phones::{Cohort, Phone, certify_phones, release_batches, start_upload};
 use crate::support::{TIMEOUT, build_http_client, list_files};
 
 /// How long a request that must not succeed is retried. A node that starts answers within 3 s.
@@ -59,9 +59,8 @@ async fn restored_storage_aborts_a_round_whose_release_is_certified() {
     // The test acts as a finalizer that crashes once it has the key.
     service.kill_nodes(&AGGREGATORS);
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    let members = list_members(&phones);
-    let release = quorum.release_key(&cohort.round, &members, Digest::default());
-    let (release, _) = release.await.unwrap();
+    let batches = certify_phones(&quorum, &cohort.round, &phones).await;
+    let release = release_batches(&quorum, &cohort.round, &batches).await.unwrap();
 
     snapshot.restore(&mut service);
     assert_only_round_1_is_lost(&mut service).await;
@@ -271,7 +270,7 @@ async fn assert_no_receipt(service: &Service, phone: &Phone) {
 
 /// Makes running replicas unreachable for the aggregators, which get a listener that never replies.
 struct Partition {
-    enclave_urls: [Url; REPLICA_COUNT],
+    enclave_urls: Vec<Url>,
     listener: TcpListener,
 }
 

@@ -27,7 +27,7 @@ impl Service {
                 current.is_ok_and(|current: CurrentRound| {
                     let announcement: Announcement = decode_base64(&current.announcement).unwrap();
                     (announcement.round_keys.iter())
-                        .all(|key| key.statement.attestation.statement.measurement == measurement)
+                        .all(|key| key.statement.attestation.measurement == measurement)
                 })
             })
             .await;

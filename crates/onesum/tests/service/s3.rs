@@ -59,10 +59,7 @@ pub fn start_minio(workspace: &Workspace) -> (ChildGuard, BucketConfig, StoreAdd
 
 #[tokio::test(flavor = "multi_thread")]
 async fn round_is_published_from_checkpoints_in_a_bucket() {
-    let mut service = Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(Backend::Local)
-    });
+    let mut service = Service::create(build_options(Backend::Local));
     let (_minio, bucket, address) = start_minio(&service.workspace);
     for name in AGGREGATORS {
         service.edit_aggregator_config(name, |config| config.buckets = vec![bucket.clone()]);

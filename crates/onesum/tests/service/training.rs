@@ -15,6 +15,7 @@ use onesum_client::{
 use onesum_cluster::{Backend, Deployment, InitOptions, PortReservation};
 use onesum_protocol::api::{CHECK_IN_PATH, CheckInReply, ErrorCode, build_model_file_path};
 use onesum_protocol::{Digest, RoundNumber};
+use onesum_quorum::StoredBatch;
 use onesum_tensors::{Tensor, format_safetensors};
 use onesum_testing::wait_until_async;
 use onesum_transport::{Server, ServerConfig, ServerTls};
@@ -25,7 +26,7 @@ use url::Url;
 
 use crate::cache::Cache;
 use crate::harness::{AGGREGATORS, FLOOR, Service, apply_timeout, build_options, empty_directory};
-use crate::phones::{Cohort, Phone, list_members};
+use crate::phones::{Cohort, Phone, certify_phones, release_batches};
 use crate::support::{build_client_options, build_http_client, list_files};
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -350,12 +351,12 @@ async fn server_that_sends_one_device_another_model_gets_no_sum_with_that_device
     // The test now replaces the aggregators. It checks nothing, and asks the replicas for the key sum.
     service.kill_nodes(&AGGREGATORS);
     let rounds = [&model, &tailored].map(|file| open.round.clone().with_model(file.digest()));
-    let victim = &[Arc::new(Phone { update, upload })][..];
-    let others = &service.prepare_phones(&rounds[0], FLOOR)[..];
-    let release_key = async |round, phones: &[&[Arc<Phone>]]| {
+    let quorum = service.connect_quorum(service.workspace.read_trust());
+    let victim = &certify_phones(&quorum, &rounds[1], &[Arc::new(Phone { update, upload })]).await[..];
+    let others = &certify_phones(&quorum, &rounds[0], &service.prepare_phones(&rounds[0], FLOOR)).await[..];
+    let release_key = async |round, batches: &[&[StoredBatch]]| {
         let quorum = service.connect_quorum(service.workspace.read_trust());
-        let members = list_members(&phones.concat());
-        apply_timeout(quorum.release_key(round, &members, Digest::default())).await
+        release_batches(&quorum, round, &batches.concat()).await
     };
     for round in &rounds {
         for phones in [&[victim, others][..], &[others, victim], &[victim]] {

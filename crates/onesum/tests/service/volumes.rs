@@ -20,13 +20,6 @@ use crate::support::{ChildGuard, Workspace, get_program, list_files};
 
 const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
 
-fn create_unformatted(backend: Backend) -> Service {
-    Service::create(InitOptions {
-        defers_format: true,
-        ..build_options(backend)
-    })
-}
-
 fn plan_only_store(service: &Service, address: &StoreAddress) {
     service.edit_storage_plan(|plan| {
         plan.stores.truncate(1);
@@ -102,7 +95,7 @@ async fn a_node_without_its_mount_stops_no_other_node() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_missing_mount_is_refused_until_it_is_formatted() {
-    let mut service = create_unformatted(Backend::Cluster);
+    let mut service = Service::create(build_options(Backend::Cluster));
     let [mount_point, disk] = ["store", "disk"].map(|path| service.workspace.resolve(path));
     plan_external_store(&service, &mount_point);
     service.start_nodes().await;
@@ -222,7 +215,7 @@ async fn a_moved_store_excludes_its_original_also_after_the_loss_of_the_ledger()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_added_aggregator_gets_the_bucket_of_the_others() {
-    let mut service = create_unformatted(Backend::Local);
+    let mut service = Service::create(build_options(Backend::Local));
     let _minio = plan_bucket(&mut service);
     service.workspace.expect_success("add-aggregator task");
     service.cluster.load_added_nodes().unwrap();
@@ -239,11 +232,11 @@ async fn an_added_aggregator_gets_the_bucket_of_the_others() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_task_is_refused_the_store_of_the_first() {
-    let mut first = create_unformatted(Backend::Local);
+    let mut first = Service::create(build_options(Backend::Local));
     let store = first.workspace.resolve("store");
     plan_external_store(&first, &store);
     first.start_nodes().await;
-    let second = create_unformatted(Backend::Local);
+    let second = Service::create(build_options(Backend::Local));
     plan_external_store(&second, &store);
     second.expect_operator_failure("format", "already has the label");
     abort_empty_round(&first, 1).await;
@@ -266,7 +259,7 @@ async fn a_second_task_is_refused_the_store_of_the_first() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_copy_uses_the_store_of_the_original_only_after_set_store() {
-    let mut original = create_unformatted(Backend::Local);
+    let mut original = Service::create(build_options(Backend::Local));
     let store = original.workspace.resolve("store");
     plan_external_store(&original, &store);
     original.run_operator_command("format");
@@ -318,7 +311,7 @@ fn run_once_servers_answer(service: &Service, command: &str) -> String {
 
 /// An etcd cluster with the same token and peer URLs has the same id, as in a drill on an isolated network.
 async fn assert_bucket_joins_a_recovery_only_on_request(is_ledger_emptied: bool) {
-    let mut service = create_unformatted(Backend::Cluster);
+    let mut service = Service::create(build_options(Backend::Cluster));
     let (_minio, address) = plan_bucket(&mut service);
     service.start_nodes().await;
     save_etcd_ledger(&service);
