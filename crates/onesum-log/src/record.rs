@@ -128,10 +128,10 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 1: 7fdb07b8",
-                "log request 1: d6ce1edb",
-                "log response 1: 3f75d306",
-                "certified log state 1: 049c9560"
+                "log record 1: 7fc85f08",
+                "log request 1: 2e2101c3",
+                "log response 1: 5bf5e92f",
+                "certified log state 1: 352515ad"
             ]
         );
     }

@@ -3,17 +3,49 @@
 #![allow(dead_code, reason = "each test binary uses a part")]
 
 use std::convert::Infallible;
+use std::sync::LazyLock;
 
 use onesum_log::*;
-use onesum_protocol::{
-    Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, Hashable, PublicKey, RoundNumber, Signed,
-    SigningKey,
-};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::*;
 
-pub const DEPLOYMENT_ID: Digest = Digest([1; 32]);
 pub const MEASUREMENT: Digest = Digest([2; 32]);
-const SPEC_DIGESTS: [Digest; 2] = [Digest([3; 32]), Digest([4; 32])];
 const MAX_TIMEOUT_COUNT: usize = 4;
+
+/// The trust file of task 0 with four replicas. Deployments of six have its id too.
+pub static TRUST: LazyLock<Trust> = LazyLock::new(|| build_trust(Task::new));
+
+pub fn build_trust(build_task: fn(TaskParameters) -> Result<Task, TaskError>) -> Trust {
+    let trust = Fixture::new(1).trust;
+    let parameters = TaskParameters {
+        voting_keys: list_keys(&[0; 4], Platform::derive_voting_key),
+        enrolment_key: derive_enrolment_key(),
+        ..trust.task.parameters().clone()
+    };
+    Trust {
+        owner_keys: list_owner_keys().into(),
+        platform_keys: list_keys(&[0; 4], Platform::derive_platform_key),
+        measurements: vec![MEASUREMENT],
+        task: build_task(parameters).unwrap(),
+        ..trust
+    }
+}
+
+fn derive_enrolment_key() -> PublicKey {
+    SigningKey::from_seed(&[5; 32]).public_key()
+}
+
+fn list_owner_keys() -> [PublicKey; 3] {
+    [0, 1, 2].map(|owner_id| derive_owner_key(owner_id).public_key())
+}
+
+fn list_keys(generations: &[u8], derive_key: fn(Platform) -> SigningKey) -> Vec<PublicKey> {
+    (list_platforms(generations).map(|platform| derive_key(platform).public_key())).collect()
+}
+
+fn get_spec_digest(task_index: usize) -> Digest {
+    [TRUST.task.spec_digest(), Digest([4; 32])][task_index]
+}
 
 fn derive_seed(role: &str, id: [u8; 2]) -> [u8; 32] {
     Digest::hash_in_context("onesum test key", &(role, id)).0
@@ -58,32 +90,50 @@ pub fn list_platforms(generations: &[u8]) -> impl Iterator<Item = Platform> {
 }
 
 pub fn build_roster(generations: &[u8]) -> Roster {
-    let list_keys = |derive_key: fn(Platform) -> SigningKey| {
-        (list_platforms(generations).map(|platform| derive_key(platform).public_key())).collect()
-    };
     Roster {
-        deployment_id: DEPLOYMENT_ID,
+        deployment_id: TRUST.task.id().0,
         authorities: Authorities {
-            voting_keys: list_keys(Platform::derive_voting_key),
-            owner_keys: [0, 1, 2].map(|owner_id| derive_owner_key(owner_id).public_key()),
+            voting_keys: list_keys(generations, Platform::derive_voting_key),
+            owner_keys: list_owner_keys(),
         },
-        platform_keys: list_keys(Platform::derive_platform_key),
-        enrolment_keys: vec![SigningKey::from_seed(&[5; 32]).public_key()],
+        platform_keys: list_keys(generations, Platform::derive_platform_key),
+        enrolment_key: derive_enrolment_key(),
         measurements: vec![MEASUREMENT],
     }
 }
 
 pub fn build_anchor(replica_count: u8) -> TrustAnchor {
     TrustAnchor {
-        deployment_id: DEPLOYMENT_ID,
+        deployment_id: TRUST.task.id().0,
         authorities: build_roster(&vec![0; replica_count.into()]).authorities,
+        enrolment_key: derive_enrolment_key(),
     }
 }
 
 pub fn build_genesis_base(replica_count: u8) -> RecoveryBase {
+    build_custom_genesis(
+        build_roster(&vec![0; replica_count.into()]),
+        [0, 1].map(get_spec_digest),
+    )
+}
+
+pub fn build_custom_genesis(
+    roster: Roster,
+    spec_digests: impl IntoIterator<Item = Digest>,
+) -> RecoveryBase {
+    let start_task = |spec_digest| GenesisTask {
+        spec_digest,
+        gap_start: RoundNumber::FIRST,
+        first_round: RoundNumber::FIRST,
+        last_outcome_digest: Digest::default(),
+    };
     RecoveryBase::Genesis {
-        roster: build_roster(&vec![0; replica_count.into()]).into(),
-        spec_digests: SPEC_DIGESTS.to_vec(),
+        roster: roster.into(),
+        genesis: Genesis {
+            earlier_epochs: Vec::new(),
+            tasks: spec_digests.into_iter().map(start_task).collect(),
+        },
+        last_outcome: None,
     }
 }
 
@@ -91,6 +141,7 @@ pub fn build_recovery_base(state: &VerifiedState, absent_indexes: &[u8]) -> Reco
     RecoveryBase::State {
         certified: state.certified().clone().into(),
         absent_indexes: absent_indexes.to_vec(),
+        nonce: [0; 32],
     }
 }
 
@@ -100,22 +151,63 @@ pub fn sign_as_owners(proposal: &LinkProposal) -> Vec<Vote> {
 }
 
 pub fn get_task_id(task_index: usize) -> TaskId {
-    TaskId::compute(SPEC_DIGESTS[task_index], task_index as u64, DEPLOYMENT_ID)
+    TaskId::compute(
+        get_spec_digest(task_index),
+        task_index as u64,
+        TRUST.task.id().0,
+    )
 }
 
 pub fn get_task(state: &VerifiedState, task_index: usize) -> &TaskState {
     &state.state().tasks[&get_task_id(task_index)]
 }
 
-pub fn build_payload(value: u8) -> Payload {
-    Payload::new(vec![value]).unwrap()
+/// Returns the descriptor of the task's next round, or any if its rounds are exhausted.
+fn get_next_descriptor(state: &VerifiedState, task_index: usize) -> Descriptor {
+    let task = get_task(state, task_index);
+    task.descriptors.first().copied().unwrap_or(Descriptor {
+        task_digest: get_task_id(task_index).0,
+        round: task.next_round,
+        spec_digest: task.spec_digest,
+        selection_seed: [0; 32],
+        seed_count: 4,
+    })
+}
+
+pub fn describe_release(state: &VerifiedState, task_index: usize, set_id: u8) -> Release {
+    Release {
+        descriptor: get_next_descriptor(state, task_index),
+        members: MemberSet {
+            count: MIN_MEMBER_COUNT,
+            root: Digest([set_id; 32]),
+        },
+        model_digest: ModelDigest::NONE,
+        row_sums_digest: Digest::default(),
+    }
 }
 
 pub fn build_release(state: &VerifiedState, task_index: usize, set_id: u8) -> Command {
     Command::Release {
         task_id: get_task_id(task_index),
         round: get_task(state, task_index).next_round,
-        release: build_payload(set_id),
+        release: Some(describe_release(state, task_index, set_id)),
+    }
+}
+
+/// Returns an abort that is consistent with the task's decided release. `list_id` distinguishes it from others.
+pub fn describe_outcome(state: &VerifiedState, task_index: usize, list_id: u8) -> Outcome {
+    let task = get_task(state, task_index);
+    Outcome {
+        version: Version::V3,
+        descriptor: get_next_descriptor(state, task_index),
+        previous_digest: task.last_outcome_digest,
+        members: MemberSet::default(),
+        list_digest: Digest([list_id; 32]),
+        model_digest: ModelDigest::NONE,
+        verdict: Verdict::Aborted {
+            reason: AbortReason::StorageLost,
+            released: task.release.flatten().map(|release| release.members),
+        },
     }
 }
 
@@ -130,22 +222,33 @@ pub struct TestHost {
     pub permit: Option<Digest>,
     /// Without entries, no release is valid.
     pub has_entries: bool,
+    pub deployment_id: Digest,
+    /// A genesis must not repeat an earlier release's rounds before this one.
+    pub first_unused_round: RoundNumber,
 }
 
 impl Host for TestHost {
-    fn check_release(&self, _: &Descriptor, _: &Payload) -> Result<(), String> {
+    fn check_release(&self, _: &Descriptor, _: Option<&Release>) -> Result<(), String> {
         (self.has_entries.then_some(())).ok_or_else(|| "no entries".to_owned())
     }
 
-    /// A verdict is justified if its value is at least that of the release.
-    fn check_verdict(
+    /// An outcome is justified if its `list_id` is at least the `set_id` of the release.
+    fn check_outcome(&self, outcome: &Outcome, release: Option<&Release>) -> Result<(), String> {
+        (release
+            .is_none_or(|release| outcome.list_digest >= release.members.root)
+            .then_some(()))
+        .ok_or_else(|| "unjustified".to_owned())
+    }
+
+    fn check_genesis(
         &self,
-        _: &Descriptor,
-        release: &Payload,
-        verdict: &Payload,
+        genesis: &Genesis,
+        _: Option<&Certificate<Outcome>>,
     ) -> Result<(), String> {
-        ((verdict.as_bytes() >= release.as_bytes()).then_some(()))
-            .ok_or_else(|| "unjustified".to_owned())
+        ((genesis.tasks.iter())
+            .all(|task| task.first_round >= self.first_unused_round)
+            .then_some(()))
+        .ok_or_else(|| "repeated rounds".to_owned())
     }
 
     fn get_permit(&self) -> Option<Digest> {
@@ -154,7 +257,7 @@ impl Host for TestHost {
 
     fn attest_key(&self, ballot_key: PublicKey) -> Signed<Attestation> {
         let attestation = Attestation {
-            deployment_id: DEPLOYMENT_ID,
+            deployment_id: self.deployment_id,
             replica_index: self.platform.index,
             measurement: self.measurement,
             memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
@@ -187,6 +290,8 @@ impl Process {
                 measurement: MEASUREMENT,
                 permit: None,
                 has_entries: true,
+                deployment_id: anchor.deployment_id,
+                first_unused_round: RoundNumber::FIRST,
             },
             disk: Vec::new(),
         };
@@ -252,7 +357,11 @@ pub struct Cluster {
 impl Cluster {
     /// Starts empty replicas, each with its index as the id of its ballot key.
     pub fn start_empty(replica_count: u8) -> Self {
-        let anchor = build_anchor(replica_count);
+        Self::start_from(build_anchor(replica_count))
+    }
+
+    pub fn start_from(anchor: TrustAnchor) -> Self {
+        let replica_count = anchor.authorities.voting_keys.len() as u8;
         let processes = [0, 1, 2, 3, 4, 5].map(|index| {
             (index < replica_count)
                 .then(|| Process::start_empty(&anchor, Platform::new(index, 0), index))
@@ -333,7 +442,7 @@ impl Cluster {
         &mut self,
         state: &VerifiedState,
         task_index: usize,
-        verdict: u8,
+        list_id: u8,
     ) -> Command {
         let (task_id, round) = (
             get_task_id(task_index),
@@ -343,9 +452,7 @@ impl Cluster {
         let shares =
             (self.iter_processes()).filter_map(|process| process.request_vote(&request).ok());
         Command::Outcome {
-            task_id,
-            round,
-            verdict: build_payload(verdict),
+            outcome: describe_outcome(state, task_index, list_id).into(),
             seed_shares: shares.take(state.replica_set().quorum_size()).collect(),
         }
     }
@@ -483,3 +590,15 @@ pub fn build_vote_request(
 }
 
 pub const FIRST_RECOVERED_ROUND: RoundNumber = RoundNumber(ROUNDS_PER_RECOVERY + 1);
+
+pub fn describe_first_round(
+    process: &Process,
+) -> Result<(Descriptor, Vote, Option<RoundKey>), Refusal> {
+    let public_key = RoundSecretKey::derive(&[7; 32]).to_public_key();
+    (process.replica).describe_round(
+        get_task_id(0),
+        RoundNumber::FIRST,
+        &public_key,
+        &process.host,
+    )
+}

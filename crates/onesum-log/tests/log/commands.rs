@@ -1,7 +1,7 @@
 //! `Release` and `Outcome`.
 
 use onesum_log::*;
-use onesum_protocol::{Digest, Hashable, RoundNumber};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -19,15 +19,12 @@ fn rounds_of_two_tasks_interleave_in_one_log() {
         assert!((descriptors.iter().map(|descriptor| descriptor.round.0)).eq(3..=10));
         assert_eq!(descriptors[..6], get_task(&genesis, 0).descriptors[2..]);
         assert_eq!(descriptors[7].seed_count, replica_count);
-        let [first, second] = [&first, &second].map(|state| {
-            &state.certified().outcomes[&get_task_id(0)]
-                .statement
-                .outcome
-        });
+        let [first, second] =
+            [&first, &second].map(|state| &state.certified().outcomes[&get_task_id(0)].statement);
         assert_eq!(first.descriptor, get_task(&genesis, 0).descriptors[0]);
         assert_eq!(
             (first.previous_digest, second.previous_digest),
-            (None, Some(first.digest()))
+            (Digest::default(), first.digest())
         );
     }
 }
@@ -54,7 +51,7 @@ fn a_round_has_one_release_and_then_one_outcome() {
     let unknown = Command::Release {
         task_id: TaskId(Digest::default()),
         round: RoundNumber::FIRST,
-        release: build_payload(0),
+        release: None,
     };
     assert_eq!(
         cluster.propose(&finished, unknown),
@@ -63,7 +60,7 @@ fn a_round_has_one_release_and_then_one_outcome() {
 }
 
 #[test]
-fn the_host_validates_releases_and_verdicts() {
+fn the_host_validates_releases_and_outcomes() {
     let (mut cluster, genesis) = Cluster::start(4);
     let released = cluster.decide(&genesis, build_release(&genesis, 0, 1));
     (cluster.iter_processes()).for_each(|process| process.host.has_entries = false);
@@ -95,7 +92,7 @@ fn only_the_release_of_an_adopted_state_is_authorized() {
     );
 
     let released = cluster.decide(&genesis, command);
-    let expected = (&get_task(&genesis, 0).descriptors[0], &build_payload(0));
+    let expected = &describe_release(&genesis, 0, 0);
     assert_eq!(
         cluster
             .get_process(1)
@@ -153,9 +150,7 @@ fn seed_shares_are_given_and_accepted_only_for_the_released_round() {
         },
     );
     let outcome = Command::Outcome {
-        task_id,
-        round,
-        verdict: build_payload(0),
+        outcome: describe_outcome(&state, 0, 0).into(),
         seed_shares,
     };
     let error = CommandError::InvalidSeedShares(VoteError::InvalidSignature { signer_index: 0 });
@@ -185,4 +180,100 @@ fn no_round_exceeds_the_range_of_its_recovery_count() {
     let state = cluster.finish_round(&genesis.verify_later(&certified).unwrap(), 0);
     let result = cluster.propose(&state, build_release(&state, 0, 0));
     assert_eq!(result, Some(Err(CommandError::RoundsExhausted.into())));
+}
+
+#[test]
+fn a_release_and_an_outcome_must_fit_the_state() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let (task_id, round) = (get_task_id(0), RoundNumber::FIRST);
+    let release = Some(describe_release(&genesis, 1, 0));
+    let result = genesis.apply_command(&Command::Release {
+        task_id,
+        round,
+        release,
+    });
+    assert_eq!(result.err(), Some(CommandError::OtherDescriptor));
+
+    let state = cluster.decide(&genesis, build_release(&genesis, 0, 0));
+    let cases: [(fn(&mut Outcome), _); 5] = [
+        (
+            |outcome| outcome.descriptor.seed_count = 6,
+            CommandError::OtherDescriptor,
+        ),
+        (
+            |outcome| outcome.version = Version::V2,
+            CommandError::OtherDescriptor,
+        ),
+        (
+            |outcome| outcome.previous_digest.0[0] = 1,
+            CommandError::OtherPreviousDigest,
+        ),
+        (
+            |outcome| {
+                outcome.verdict = Verdict::Aborted {
+                    reason: AbortReason::StorageLost,
+                    released: None,
+                }
+            },
+            CommandError::ContradictsRelease,
+        ),
+        (
+            |outcome| outcome.verdict = PUBLISHED,
+            CommandError::ContradictsRelease,
+        ),
+    ];
+    for (alter, error) in cases {
+        let mut outcome = Box::new(describe_outcome(&state, 0, 0));
+        alter(&mut outcome);
+        let seed_shares = forge_member_votes(&state, &SeedShare { task_id, round });
+        assert_eq!(
+            state
+                .apply_command(&Command::Outcome {
+                    outcome,
+                    seed_shares
+                })
+                .err(),
+            Some(error)
+        );
+    }
+}
+
+const PUBLISHED: Verdict = Verdict::Published {
+    binding: SumBinding::V3 {
+        row_sums_digest: Digest([0; 32]),
+        rows_digest: Digest([0; 32]),
+    },
+    sum_digest: Digest([0; 32]),
+};
+
+#[test]
+fn a_round_that_releases_nothing_can_only_be_aborted() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let (task_id, round) = (get_task_id(0), RoundNumber::FIRST);
+    let state = cluster.decide(
+        &genesis,
+        Command::Release {
+            task_id,
+            round,
+            release: None,
+        },
+    );
+    let result = cluster
+        .get_process(0)
+        .replica
+        .authorize_release(task_id, round);
+    assert_eq!(result, Err(CommandError::NoRelease.into()));
+    let result = cluster.propose(&state, build_release(&state, 0, 0));
+    assert_eq!(result, Some(Err(CommandError::ReleaseDecided.into())));
+
+    let abort = cluster.build_outcome(&state, 0, 0);
+    let mut publication = abort.clone();
+    if let Command::Outcome { outcome, .. } = &mut publication {
+        outcome.verdict = PUBLISHED;
+    }
+    assert_eq!(
+        state.apply_command(&publication).err(),
+        Some(CommandError::ContradictsRelease)
+    );
+    cluster.decide(&state, abort);
 }

@@ -1,52 +1,36 @@
 //! What a device accepts: chains of links, and outcomes under their round's link.
 
 use onesum_log::*;
-use onesum_protocol::{Document, Hashable, RoundNumber};
+use onesum_protocol::*;
 
 use crate::common::*;
 use crate::rosters::prepare_change;
 
-/// A deployment, with the archive of a server.
 #[derive(Clone)]
 struct History {
     cluster: Cluster,
     state: VerifiedState,
-    boundaries: Vec<Vec<Boundary>>,
 }
 
 impl History {
     fn start() -> Self {
-        let mut cluster = Cluster::start_empty(4);
-        let request = cluster.prepare_recovery(build_genesis_base(4), 0);
-        let successor = request.compute_successor(&cluster.anchor).unwrap();
-        let state = cluster.certify_recovery(&request).unwrap();
-        let boundaries = vec![successor.boundaries().unwrap().to_vec()];
-        Self {
-            cluster,
-            state,
-            boundaries,
-        }
+        let (cluster, state) = Cluster::start(4);
+        Self { cluster, state }
     }
 
-    fn finish_round(&mut self, task_index: usize) -> OutcomeCertificate {
+    fn finish_round(&mut self, task_index: usize) -> Certificate<Outcome> {
         self.state = self.cluster.finish_round(&self.state, task_index);
         self.state.certified().outcomes[&get_task_id(task_index)].clone()
     }
 
     fn change_roster(&mut self, generations: &[u8]) {
         let change = prepare_change(&mut self.cluster, &self.state, generations);
-        let successor = self.state.apply_command(&change).unwrap();
-        self.boundaries
-            .push(successor.boundaries().unwrap().to_vec());
         self.state = self.cluster.decide(&self.state, change);
     }
 
     fn recover_log(&mut self, recovery_count: u32) {
         let base = build_recovery_base(&self.state, &[]);
         let request = self.cluster.prepare_recovery(base, recovery_count);
-        let successor = request.compute_successor(&self.cluster.anchor).unwrap();
-        self.boundaries
-            .push(successor.boundaries().unwrap().to_vec());
         self.state = self.cluster.certify_recovery(&request).unwrap();
     }
 
@@ -54,30 +38,15 @@ impl History {
         self.state.chain().links()
     }
 
-    fn build_proof(&self, certificate: &OutcomeCertificate) -> OutcomeProof {
-        let task_id = certificate.statement.outcome.descriptor.task_id;
-        let boundaries = (self.boundaries.iter())
-            .map(|boundaries| BoundaryProof::build(boundaries, task_id).unwrap());
-        OutcomeProof {
-            certificate: certificate.clone(),
-            boundaries: boundaries.collect(),
-        }
-    }
-
-    /// Verifies `proof` as a device that has only its first trust file.
-    fn verify_proof(&self, proof: &OutcomeProof) -> Result<RoundNumber, OutcomeError> {
-        let chain = LinkChain::new(build_anchor(4))
-            .verify_replacement(self.links())
-            .unwrap();
-        let proof = OutcomeProof::from_bytes(&proof.to_bytes()).unwrap();
-        proof.verify(&chain).map(|outcome| outcome.descriptor.round)
-    }
-
+    /// Verifies `certificate` as a device that has only its first trust file.
     fn verify_outcome(
         &self,
-        certificate: &OutcomeCertificate,
-    ) -> Result<RoundNumber, OutcomeError> {
-        self.verify_proof(&self.build_proof(certificate))
+        certificate: &Certificate<Outcome>,
+    ) -> Result<RoundNumber, CertificateError> {
+        let trust = verify_links(self.links()).unwrap();
+        assert_eq!(self.state.to_trust(&TRUST).as_ref(), Ok(&trust));
+        let certificate = Certificate::<Outcome>::from_bytes(&certificate.to_bytes()).unwrap();
+        certificate.verify(&trust.task).map(Outcome::round)
     }
 
     /// Certifies an outcome of task 0 under `link_index`, with the voting keys of `generations`.
@@ -86,26 +55,27 @@ impl History {
         round: u64,
         link_index: usize,
         generations: &[u8],
-    ) -> OutcomeCertificate {
-        let descriptor = Descriptor {
-            round: RoundNumber(round),
-            ..get_task(&self.state, 0).descriptors[0]
-        };
-        let statement = LinkedOutcome {
-            link_digest: self.links()[link_index].link.digest(),
-            outcome: Outcome {
-                descriptor,
-                previous_digest: None,
-                verdict: build_payload(9),
-            },
-        };
-        let votes = list_platforms(generations)
-            .map(|platform| Vote::sign(&statement, platform.index, &platform.derive_voting_key()));
-        OutcomeCertificate {
-            votes: votes.collect(),
+    ) -> Certificate<Outcome> {
+        let mut statement = describe_outcome(&self.state, 0, 9);
+        statement.descriptor.round = RoundNumber(round);
+        let link_digest = self.links()[link_index].link.digest();
+        Certificate {
+            votes: sign_as_replicas(&Linked::new(link_digest, &statement), generations),
             statement,
+            link_digest,
         }
     }
+}
+
+fn sign_as_replicas(statement: &impl Hashable, generations: &[u8]) -> Vec<Vote> {
+    (list_platforms(generations)
+        .map(|platform| Vote::sign(statement, platform.index, &platform.derive_voting_key())))
+    .collect()
+}
+
+fn verify_links(links: &[SignedLink]) -> Result<Trust, EpochError> {
+    let document = EpochChain::from_links(links.to_vec()).to_bytes();
+    TRUST.with_epochs(&EpochChain::from_bytes(&document).unwrap())
 }
 
 #[test]
@@ -115,13 +85,45 @@ fn every_outcome_verifies_after_a_replacement_a_growth_and_a_recovery() {
     history.change_roster(&[0, 1, 0, 0]);
     certificates.push(history.finish_round(0));
     history.change_roster(&[0, 1, 0, 0, 0, 0]);
-    // Task 1 has been paused across both changes.
-    certificates.extend([history.finish_round(0), history.finish_round(1)]);
+    certificates.push(history.finish_round(0));
     history.recover_log(1);
     certificates.push(history.finish_round(0));
     let rounds =
         (certificates.iter()).map(|certificate| history.verify_outcome(certificate).unwrap().0);
-    assert!(rounds.eq([1, 2, 3, 1, FIRST_RECOVERED_ROUND.0]));
+    assert!(rounds.eq([1, 2, 3, FIRST_RECOVERED_ROUND.0]));
+
+    let task = verify_links(history.links()).unwrap().task;
+    let mut previous = None;
+    for certificate in certificates {
+        let round = certificate.statement.round();
+        let verified = VerifiedOutcome::new(certificate, &task, round);
+        let verified = verified.unwrap();
+        verified.verify_chain(previous.as_ref()).unwrap();
+        previous = Some(verified);
+    }
+    assert_eq!(
+        task.epoch().unwrap().gap(),
+        RoundNumber(4)..FIRST_RECOVERED_ROUND
+    );
+}
+
+#[test]
+fn a_paused_task_spans_two_roster_changes() {
+    let mut history = History::start();
+    history.change_roster(&[0, 1, 0, 0]);
+    let other_task_certificate = history.finish_round(1);
+    history.change_roster(&[0, 1, 0, 0, 0, 0]);
+    let certificate = history.finish_round(0);
+    assert_eq!(history.verify_outcome(&certificate), Ok(RoundNumber::FIRST));
+    let forged = history.forge_outcome(1, 1, &[0, 1, 0]);
+    assert_eq!(
+        history.verify_outcome(&forged),
+        Err(CertificateError::WrongLink)
+    );
+    assert_eq!(
+        history.verify_outcome(&other_task_certificate),
+        Err(CertificateError::WrongTask)
+    );
 }
 
 #[test]
@@ -134,14 +136,8 @@ fn a_roster_certifies_neither_earlier_nor_later_rounds() {
         history.verify_outcome(&history.forge_outcome(round, link_index, &keys))
     };
     assert_eq!(verify(2, 1, new_keys), Ok(RoundNumber(2)));
-    assert_eq!(
-        verify(1, 1, new_keys),
-        Err(OutcomeError::WrongLink { link_index: 1 })
-    );
-    assert_eq!(
-        verify(2, 0, old_keys),
-        Err(OutcomeError::WrongLink { link_index: 0 })
-    );
+    assert_eq!(verify(1, 1, new_keys), Err(CertificateError::WrongLink));
+    assert_eq!(verify(2, 0, old_keys), Err(CertificateError::WrongLink));
     let error = Err(VoteError::InvalidSignature { signer_index: 1 }.into());
     assert_eq!(
         (verify(1, 0, new_keys), verify(2, 1, old_keys)),
@@ -149,58 +145,80 @@ fn a_roster_certifies_neither_earlier_nor_later_rounds() {
     );
 }
 
+/// The three replicas that remain of a roster are a quorum of it.
 #[test]
-fn a_server_cannot_hide_alter_or_substitute_a_boundary() {
+fn votes_under_a_new_link_do_not_count_under_the_old_one() {
+    let mut history = History::start();
+    history.finish_round(0);
+    history.change_roster(&[0, 0, 0, 1]);
+    let moved = Certificate {
+        link_digest: history.links()[0].link.digest(),
+        ..history.forge_outcome(1, 1, &[0; 3])
+    };
+    assert_eq!(
+        history.verify_outcome(&moved),
+        Err(VoteError::InvalidSignature { signer_index: 0 }.into())
+    );
+}
+
+#[test]
+fn a_server_cannot_hide_or_alter_a_boundary() {
     let mut history = History::start();
     history.finish_round(0);
     history.change_roster(&[0, 1, 0, 0]);
-    let mut proof = history.build_proof(&history.forge_outcome(2, 0, &[0; 3]));
-    let mut raised = proof.boundaries.pop().unwrap();
-    assert_eq!(
-        history.verify_proof(&proof),
-        Err(OutcomeError::BoundaryCount { link_count: 2 })
-    );
-    raised.boundary.first_round = RoundNumber(3);
-    let other_root = BoundaryProof {
-        leaves: vec![raised.boundary.digest()],
-        ..raised
-    };
-    let other_task = BoundaryProof::build(&history.boundaries[1], get_task_id(1)).unwrap();
-    for boundary in [raised, other_root, other_task] {
-        proof.boundaries.splice(1.., [boundary]);
+    let alterations: [fn(&mut Vec<Boundary>); 2] = [Vec::clear, |boundaries| {
+        for boundary in boundaries {
+            (boundary.gap_start, boundary.first_round) = (RoundNumber(3), RoundNumber(3));
+        }
+    }];
+    for alter in alterations {
+        let mut links = history.links().to_vec();
+        alter(&mut links[1].link.boundaries);
+        let (link_index, source) = (1, VoteError::InvalidSignature { signer_index: 0 });
         assert_eq!(
-            history.verify_proof(&proof),
-            Err(OutcomeError::InvalidBoundaryProof { link_index: 1 })
+            verify_links(&links),
+            Err(ChainError::InvalidReplicaVotes { link_index, source }.into())
         );
     }
 }
 
 #[test]
-fn a_link_cannot_move_a_boundary_back() {
+fn a_signed_link_cannot_move_a_boundary_back_skip_rounds_or_drop_the_task() {
     let mut history = History::start();
     history.finish_round(0);
     history.change_roster(&[0, 1, 0, 0]);
     history.change_roster(&[0, 1, 1, 0]);
-    // The second roster and the owners give the last link the boundaries of the genesis.
+    let invalid = EpochError::from(ChainError::InvalidBoundary { link_index: 2 });
+    let genesis_boundaries = history.links()[0].link.boundaries.clone();
+    let mut skipping = history.links()[2].link.boundaries.clone();
+    skipping[0].first_round = RoundNumber(9);
+    let repeated = [history.links()[2].link.boundaries.clone(), skipping.clone()].concat();
+    for (boundaries, error) in [
+        (genesis_boundaries, invalid.clone()),
+        (skipping, invalid.clone()),
+        (repeated, invalid),
+        (Vec::new(), EpochError::OtherTask),
+    ] {
+        let mut links = history.links().to_vec();
+        links[2].link.boundaries = boundaries;
+        links[2].replica_votes = sign_as_replicas(&links[2].link, &[0, 1, 0]);
+        assert_eq!(verify_links(&links), Err(error));
+    }
+}
+
+/// Its rounds could already have outcomes.
+#[test]
+fn a_signed_recovery_cannot_continue_at_another_round() {
+    let mut history = History::start();
+    history.finish_round(0);
+    history.recover_log(1);
     let mut links = history.links().to_vec();
-    links[2].link.boundary_root = links[0].link.boundary_root;
-    links[2].replica_votes = list_platforms(&[0, 1, 0])
-        .map(|platform| {
-            Vote::sign(
-                &links[2].link,
-                platform.index,
-                &platform.derive_voting_key(),
-            )
-        })
-        .collect();
-    history.boundaries[2] = history.boundaries[0].clone();
-    let chain = LinkChain::new(build_anchor(4))
-        .verify_replacement(&links)
-        .unwrap();
-    let proof = history.build_proof(&history.forge_outcome(1, 0, &[0; 3]));
+    (links[1].link.boundaries.iter_mut())
+        .for_each(|boundary| boundary.first_round = boundary.gap_start);
+    links[1].replica_votes = sign_as_replicas(&links[1].link, &[0; 4]);
     assert_eq!(
-        proof.verify(&chain),
-        Err(OutcomeError::DecreasingBoundary { link_index: 2 })
+        verify_links(&links),
+        Err(ChainError::InvalidBoundary { link_index: 1 }.into())
     );
 }
 
@@ -213,15 +231,12 @@ fn a_certificate_in_the_gap_stands_within_the_range_of_its_link() {
         history.verify_outcome(&lost_certificate),
         Ok(RoundNumber::FIRST)
     );
-    for (round, link_index, recovery_count) in [
-        (ROUNDS_PER_RECOVERY + 1, 0, 0),
-        (3 * ROUNDS_PER_RECOVERY + 1, 1, 2),
+    for (round, link_index) in [
+        (ROUNDS_PER_RECOVERY + 1, 0),
+        (3 * ROUNDS_PER_RECOVERY + 1, 1),
     ] {
         let result = history.verify_outcome(&history.forge_outcome(round, link_index, &[0; 3]));
-        assert_eq!(
-            result,
-            Err(OutcomeError::RoundOutOfRange { recovery_count })
-        );
+        assert_eq!(result, Err(CertificateError::WrongLink));
     }
 }
 
@@ -265,7 +280,7 @@ fn a_forged_forked_truncated_or_replayed_chain_gets_its_own_error() {
     let foreign_outcome = fork.finish_round(0);
     assert_eq!(
         history.verify_outcome(&foreign_outcome),
-        Err(OutcomeError::UnknownLink)
+        Err(CertificateError::UnknownLink)
     );
 }
 
@@ -274,7 +289,7 @@ fn a_recovery_cannot_change_the_keys() {
     let mut history = History::start();
     history.recover_log(1);
     let mut links = history.links().to_vec();
-    links[1].link.proposal.authorities = build_roster(&[1; 4]).authorities;
+    links[1].link.proposal.roster.authorities = build_roster(&[1; 4]).authorities;
     links[1].owner_votes = sign_as_owners(&links[1].link.proposal);
     let result = LinkChain::new(build_anchor(4)).verify_replacement(&links);
     assert_eq!(result, Err(ChainError::InvalidProposal { link_index: 1 }));
@@ -301,7 +316,7 @@ fn a_higher_recovery_count_replaces_a_chain_of_a_lower_one() {
 fn limit_a_withheld_roster_change_splits_the_devices_after_a_recovery() {
     let mut history = History::start();
     let roster = Roster {
-        measurements: vec![MEASUREMENT, DEPLOYMENT_ID],
+        measurements: vec![MEASUREMENT, Digest::default()],
         ..build_roster(&[0; 4])
     };
     history

@@ -1,7 +1,7 @@
 //! Offers and `Join`.
 
 use onesum_log::*;
-use onesum_protocol::{Digest, Hashable, RoundNumber, Signed};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -23,7 +23,10 @@ fn every_disk_is_replaced_in_turn_between_a_release_and_its_outcome() {
         get_task(&state, 0).descriptors,
         get_task(&genesis, 0).descriptors
     );
-    assert_eq!(get_task(&state, 0).release, Some(build_payload(1)));
+    assert_eq!(
+        get_task(&state, 0).release,
+        Some(Some(describe_release(&genesis, 0, 1)))
+    );
     let outcome = cluster.build_outcome(&state, 0, 1);
     cluster.decide(&state, outcome);
 }
@@ -118,38 +121,43 @@ fn an_offer_needs_each_of_its_three_signatures() {
     let offer = cluster.get_process(1).offer_key(&state).unwrap();
     let other_key = derive_ballot_key(20);
     let signature = other_key.sign(&offer.statement);
-    for altered in [
-        Offer {
+    let signatures = offer.signatures;
+    for signatures in [
+        ProcessSignatures {
             platform_signature: other_key.sign(&offer.statement.attestation),
-            ..offer
+            ..signatures
         },
-        Offer {
+        ProcessSignatures {
             voting_signature: signature,
-            ..offer
+            ..signatures
         },
-        Offer {
+        ProcessSignatures {
             ballot_signature: signature,
-            ..offer
+            ..signatures
         },
     ] {
+        let altered = Offer {
+            signatures,
+            ..offer
+        };
         assert_offer_error(
             &state,
             altered,
-            OfferError::InvalidSignature { replica_index: 1 },
+            AttestationError::InvalidSignature { replica_index: 1 }.into(),
         );
     }
     let member_offer = cluster.get_process(2).offer_key(&state).unwrap();
     assert_offer_error(
         &state,
         member_offer,
-        OfferError::WeakOrRepeatedKey { replica_index: 2 },
+        OfferError::RepeatedKey { replica_index: 2 },
     );
     let outsider_offer =
         Process::start_empty(&cluster.anchor, Platform::new(4, 0), 10).offer_key(&state);
     assert_offer_error(
         &state,
         outsider_offer.unwrap(),
-        OfferError::InvalidSignature { replica_index: 4 },
+        AttestationError::InvalidSignature { replica_index: 4 }.into(),
     );
 }
 
@@ -167,31 +175,83 @@ fn an_untrusted_binary_cannot_join_even_with_another_process_s_attestation() {
         )
     };
     let trusted = host.attest_key(ballot_key.public_key()).statement;
-    for attestation in [
-        Attestation {
-            measurement: Digest::default(),
-            ..trusted
-        },
-        Attestation {
-            deployment_id: trusted.digest(),
-            ..trusted
-        },
-        Attestation {
-            memory_cap_bytes: trusted.memory_cap_bytes + 1,
-            ..trusted
-        },
+    let (replica_index, measurement, memory_cap_bytes) =
+        (1, Digest::default(), trusted.memory_cap_bytes + 1);
+    for (attestation, error) in [
+        (
+            Attestation {
+                measurement,
+                ..trusted
+            },
+            AttestationError::UnknownMeasurement {
+                replica_index,
+                measurement,
+            },
+        ),
+        (
+            Attestation {
+                deployment_id: trusted.digest(),
+                ..trusted
+            },
+            AttestationError::OtherDeployment { replica_index },
+        ),
+        (
+            Attestation {
+                memory_cap_bytes,
+                ..trusted
+            },
+            AttestationError::MemoryCapTooLarge {
+                replica_index,
+                memory_cap_bytes,
+            },
+        ),
     ] {
         let offer = sign_offer(&Signed::sign(attestation, &platform.derive_platform_key()));
-        assert_offer_error(
-            &state,
-            offer,
-            OfferError::UntrustedEnclave { replica_index: 1 },
-        );
+        assert_offer_error(&state, offer, error.into());
     }
     let offer = sign_offer(&host.attest_key(derive_ballot_key(8).public_key()));
     assert_offer_error(
         &state,
         offer,
-        OfferError::InvalidSignature { replica_index: 1 },
+        AttestationError::InvalidSignature { replica_index: 1 }.into(),
+    );
+}
+
+#[test]
+fn a_round_key_counts_only_from_the_current_member_of_its_index() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let (_, _, replaced_key) = describe_first_round(cluster.get_process(1)).unwrap();
+    cluster.start_process(Platform::new(1, 0), 9);
+    cluster.adopt_state(&genesis);
+    assert_eq!(
+        describe_first_round(cluster.get_process(1)),
+        Err(Refusal::NotMember)
+    );
+
+    let state = cluster.join_replica(&genesis, 1);
+    let (descriptor, _, round_key) = describe_first_round(cluster.get_process(1)).unwrap();
+    let (round_key, replaced_key) = (round_key.unwrap(), replaced_key.unwrap());
+    state.verify_round_key(&round_key, &descriptor).unwrap();
+    genesis
+        .verify_round_key(&replaced_key, &descriptor)
+        .unwrap();
+    let error = AnnouncementError::ForeignKey { replica_index: 1 };
+    assert_eq!(
+        state.verify_round_key(&replaced_key, &descriptor),
+        Err(error.clone())
+    );
+    assert_eq!(
+        state.verify_round_key(&round_key, &get_task(&state, 0).descriptors[1]),
+        Err(error)
+    );
+
+    // Index 1 would receive seed 1 too, if it could pass its key off as that of index 2.
+    let process = cluster.get_process(1);
+    process.host.platform.index = 2;
+    let (_, _, other_index_key) = describe_first_round(process).unwrap();
+    let result = state.verify_round_key(&other_index_key.unwrap(), &descriptor);
+    assert_eq!(
+        result,
+        Err(AnnouncementError::ForeignKey { replica_index: 2 })
     );
 }

@@ -5,6 +5,7 @@ mod commands;
 mod common;
 mod devices;
 mod joins;
+mod migration;
 mod proposer;
 mod record;
 mod recovery;

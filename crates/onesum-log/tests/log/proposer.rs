@@ -1,7 +1,7 @@
 //! The proposer, with competitors, lost messages and a hostile replica.
 
 use onesum_log::*;
-use onesum_protocol::Digest;
+use onesum_protocol::*;
 
 use crate::common::*;
 

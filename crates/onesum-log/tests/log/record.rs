@@ -1,7 +1,7 @@
 //! The sealed record and the codecs.
 
 use onesum_log::*;
-use onesum_protocol::{DecodeError, Digest, Document};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -85,19 +85,6 @@ fn a_foreign_newer_or_truncated_record_is_refused() {
     assert_eq!(restore(&disk), Some(error.into()));
 }
 
-#[test]
-fn an_oversized_payload_does_not_decode() {
-    let decode = |length| borsh::from_slice::<Payload>(&borsh::to_vec(&vec![0u8; length]).unwrap());
-    assert_eq!(
-        decode(MAX_PAYLOAD_SIZE).unwrap().as_bytes().len(),
-        MAX_PAYLOAD_SIZE
-    );
-    assert_eq!(
-        decode(MAX_PAYLOAD_SIZE + 1).unwrap_err().to_string(),
-        "a payload exceeds 1024 bytes"
-    );
-}
-
 /// Signatures are deterministic, so this pins every digest context and every signed encoding.
 #[test]
 fn a_known_history_has_a_known_encoding() {
@@ -111,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "0d08dcefb28d9cc985565d4c34f608f8d4defcd6a138fcabf7d756d0146c387e"
+        "f403c052df424218a1254487682d2c688928a3670cf34e87b0e1411fdf5fc116"
     );
 }
 

@@ -1,7 +1,7 @@
 //! Genesis, recovery and permits.
 
 use onesum_log::*;
-use onesum_protocol::{Digest, Hashable, RoundNumber};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -39,16 +39,17 @@ fn a_genesis_needs_two_owners_every_offer_and_the_anchor_s_keys() {
     let mut cluster = Cluster::start_empty(4);
     let request = cluster.prepare_recovery(build_genesis_base(4), 0);
     let (link_index, source) = (0, VoteError::WrongCount { expected_count: 2 });
-    let roster = build_roster(&[0, 1, 0, 0]).into();
-    let base = RecoveryBase::Genesis {
-        roster,
-        spec_digests: Vec::new(),
+    let base = build_custom_genesis(build_roster(&[0, 1, 0, 0]), []);
+    let many_tasks = build_custom_genesis(build_roster(&[0; 4]), [Digest::default(); 65]);
+    let other_enrolment_key = Roster {
+        enrolment_key: derive_owner_key(9).public_key(),
+        ..build_roster(&[0; 4])
     };
-    let many_tasks = RecoveryBase::Genesis {
-        roster: build_roster(&[0; 4]).into(),
-        spec_digests: vec![Digest::default(); 65],
-    };
-    let cases: [(_, RecoveryError); 4] = [
+    let cases: [(_, RecoveryError); 5] = [
+        (
+            cluster.prepare_recovery(build_custom_genesis(other_enrolment_key, []), 0),
+            ChainError::InvalidProposal { link_index }.into(),
+        ),
         (
             RecoveryRequest {
                 owner_votes: request.owner_votes[..1].to_vec(),
@@ -140,15 +141,14 @@ fn a_recovery_skips_every_round_that_may_have_been_released() {
     assert_eq!(cluster.propose(&base, outcome), None);
 
     let request = cluster.prepare_recovery(build_recovery_base(&base, &[]), 1);
-    let successor = request.compute_successor(&cluster.anchor).unwrap();
     let expected = Boundary {
         task_id: get_task_id(0),
         first_round: FIRST_RECOVERED_ROUND,
         gap_start: RoundNumber(2),
         last_outcome_digest: get_task(&finished, 0).last_outcome_digest,
     };
-    assert!(successor.boundaries().unwrap().contains(&expected));
     let state = cluster.certify_recovery(&request).unwrap();
+    assert!(state.chain().links()[1].link.boundaries.contains(&expected));
     for task in state.state().tasks.values() {
         assert_eq!(
             (task.descriptors[0].round, &task.release),
@@ -234,4 +234,40 @@ fn a_recovery_needs_a_higher_count_and_a_valid_list_of_absent_indexes() {
             Err(error.into())
         );
     }
+}
+
+#[test]
+fn two_copies_of_one_deployment_have_different_proposals_through_the_nonce() {
+    let (_, genesis) = Cluster::start(4);
+    let [first, mut second] = [(); 2].map(|()| build_recovery_base(&genesis, &[]));
+    if let RecoveryBase::State { nonce, .. } = &mut second {
+        nonce[0] = 1;
+    }
+    assert_ne!(
+        first.to_proposal(1).digest(),
+        second.to_proposal(1).digest()
+    );
+}
+
+#[test]
+fn concurrent_aggregators_complete_one_link() {
+    let mut cluster = Cluster::start_empty(4);
+    let first = cluster.prepare_recovery(build_genesis_base(4), 0);
+    sign_link(cluster.get_process(2), &first).unwrap();
+    let fetch_offers = |cluster: &mut Cluster| {
+        let digest = first.base.to_proposal(0).digest();
+        Vec::from_iter(
+            cluster
+                .iter_processes()
+                .map(|process| process.request_offer(digest).unwrap()),
+        )
+    };
+    let second = RecoveryRequest {
+        offers: fetch_offers(&mut cluster),
+        ..first.clone()
+    };
+    let genesis = cluster.certify_recovery(&second).unwrap();
+    cluster.finish_round(&genesis, 0);
+    assert_eq!(fetch_offers(&mut cluster), first.offers);
+    assert_eq!(cluster.certify_recovery(&first), Ok(genesis));
 }

@@ -1,7 +1,7 @@
 //! `ChangeRoster`: replacement, growth and rotation.
 
 use onesum_log::*;
-use onesum_protocol::{Digest, Hashable};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -53,6 +53,11 @@ fn growth_to_six_keeps_open_rounds_and_their_four_seeds() {
         .authorize_release(task_id, round);
     assert_eq!(result, Err(Refusal::IndexWithoutSeeds { seed_count: 4 }));
 
+    let has_round_key = |process: &mut Process| describe_first_round(process).unwrap().2.is_some();
+    assert!(
+        (cluster.iter_processes().map(has_round_key)).eq([true, true, true, true, false, false])
+    );
+
     // A zone of two is lost, and the new replicas complete the quorum.
     cluster.processes[..2].fill(None);
     let outcome = cluster.build_outcome(&grown, 0, 0);
@@ -75,7 +80,9 @@ fn a_replaced_replica_can_neither_vote_nor_join() {
     assert_eq!(removed.send(&request), Err(Refusal::NotMember));
     removed.restart(9);
     let join = Command::Join(removed.offer_key(&state).unwrap().into());
-    let error = CommandError::from(OfferError::InvalidSignature { replica_index: 1 });
+    let error = CommandError::from(OfferError::from(AttestationError::InvalidSignature {
+        replica_index: 1,
+    }));
     assert_eq!(cluster.propose(&state, join), Some(Err(error.into())));
     cluster.processes[0] = None;
     cluster.finish_round(&state, 0);
@@ -132,7 +139,11 @@ fn an_invalid_roster_is_refused() {
     };
     let swapped = alter_roster(|roster| roster.authorities.voting_keys.swap(0, 1));
     let repeated = alter_roster(|roster| roster.platform_keys[1] = roster.platform_keys[0]);
-    let cases: [(_, CommandError); 8] = [
+    let cases: [(_, CommandError); 9] = [
+        (
+            alter_roster(|roster| roster.enrolment_key = derive_owner_key(9).public_key()),
+            RosterError::OtherDeployment.into(),
+        ),
         (build_roster(&[0; 4]), RosterError::FewerReplicas.into()),
         (swapped, RosterError::ReusedKey { replica_index: 0 }.into()),
         (
@@ -148,7 +159,7 @@ fn an_invalid_roster_is_refused() {
         ),
         (
             alter_roster(|roster| roster.measurements.clear()),
-            RosterError::ListLength.into(),
+            RosterError::MeasurementCount.into(),
         ),
         (
             alter_roster(|roster| roster.deployment_id = Digest::default()),

@@ -1,6 +1,7 @@
 //! Ballots, locks, and the verification of certified states.
 
 use onesum_log::*;
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -153,7 +154,7 @@ fn a_state_is_adopted_only_with_its_votes_links_and_outcome_certificates() {
         ),
         (
             |certified| (certified.outcomes.values_mut()).for_each(|outcome| outcome.votes.clear()),
-            OutcomeError::from(too_few).into(),
+            StateError::InvalidOutcome(too_few),
         ),
     ];
     for (alter, error) in cases {

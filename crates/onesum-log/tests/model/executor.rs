@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use onesum_log::*;
-use onesum_protocol::{Digest, Hashable};
+use onesum_protocol::*;
 
 use crate::common::*;
 
@@ -178,10 +178,8 @@ impl Executor {
         if !self.round_commands.contains_key(&state) {
             let held = self.get_state(state).clone();
             let (task_id, round) = (get_task_id(0), get_task(&held, 0).next_round);
-            let outcomes = [1, 2].map(|verdict| Command::Outcome {
-                task_id,
-                round,
-                verdict: build_payload(verdict),
+            let outcomes = [1, 2].map(|list_id| Command::Outcome {
+                outcome: describe_outcome(&held, 0, list_id).into(),
                 seed_shares: forge_member_votes(&held, &SeedShare { task_id, round }),
             });
             let releases = [0, 1].map(|set_id| build_release(&held, 0, set_id));

@@ -84,7 +84,7 @@ impl ProgressCheck {
         } else {
             let command = match offers.pop() {
                 Some(offer) => Command::Join(offer.into()),
-                None if task.last_outcome_digest.is_some() => return Some(None),
+                None if task.has_outcome => return Some(None),
                 None if task.release.is_none() => build_release(&state, 0, 0),
                 None => cluster.build_outcome(&state, 0, 1),
             };

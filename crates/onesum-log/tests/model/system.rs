@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use onesum_log::{Roster, VerifiedState};
+use onesum_log::VerifiedState;
+use onesum_protocol::{Hashable, Roster};
 use stateright::{Model, Property};
 
 use crate::common::*;
@@ -424,17 +425,12 @@ impl Model for LogModel {
             Property::always(ONE_RELEASE, |model: &Self, system| {
                 model.has_unique_values(system, |held| {
                     let task = get_task(held, 0);
-                    Some((task.next_round, task.release.clone()?))
+                    Some((task.next_round, task.release??.digest()))
                 })
             }),
             Property::always(ONE_OUTCOME, |model: &Self, system| {
                 model.has_unique_values(system, |held| {
-                    let outcome = &held
-                        .certified()
-                        .outcomes
-                        .get(&get_task_id(0))?
-                        .statement
-                        .outcome;
+                    let outcome = &held.certified().outcomes.get(&get_task_id(0))?.statement;
                     Some((outcome.descriptor.round, outcome.clone()))
                 })
             }),
