@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use onesum_admin::{Admin, AdminError};
-use onesum_cluster::{Backend, InitOptions, read_cluster_access};
+use onesum_cluster::{Backend, read_cluster_access};
 use onesum_protocol::api::{
     build_members_path, build_model_file_path, build_outcome_path, build_refusals_path,
     build_update_path,

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use onesum_cluster::{Backend, InitOptions, layout};
+use onesum_cluster::{Backend, layout};
 use onesum_protocol::AbortReason;
 use onesum_testing::{wait_for_value, wait_until_async};
 

@@ -285,10 +285,10 @@ impl Partition {
 
     fn restart_aggregators(&self, service: &mut Service, reachable_indexes: Range<usize>) {
         let silent_url = format!("https://{}", self.listener.local_addr().unwrap());
-        let urls = std::array::from_fn(|index| match reachable_indexes.contains(&index) {
-            true => self.enclave_urls[index].clone(),
+        let urls = Vec::from_iter((self.enclave_urls.iter().enumerate()).map(|(index, url)| match reachable_indexes.contains(&index) {
+            true => url.clone(),
             false => silent_url.parse().unwrap(),
-        });
+        }));
         service.kill_nodes(&AGGREGATORS);
         for name in AGGREGATORS {
             service.edit_aggregator_config(name, |config| config.enclave_urls = urls.clone());

@@ -14,7 +14,7 @@ use onesum_client::{
 };
 use onesum_cluster::{Backend, Deployment, InitOptions, PortReservation};
 use onesum_protocol::api::{CHECK_IN_PATH, CheckInReply, ErrorCode, build_model_file_path};
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_protocol::{RoundNumber};
 use onesum_quorum::StoredBatch;
 use onesum_tensors::{Tensor, format_safetensors};
 use onesum_testing::wait_until_async;
@@ -368,7 +368,7 @@ async fn server_that_sends_one_device_another_model_gets_no_sum_with_that_device
             assert!(error.to_string().contains(expected), "{error}");
         }
     }
-    let (release, _) = release_key(&rounds[0], &[others]).await.unwrap();
+    let release = release_key(&rounds[0], &[others]).await.unwrap();
     assert_eq!(
         (release.members.count, release.model_digest),
         (FLOOR as u32, model.digest())

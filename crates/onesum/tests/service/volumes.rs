@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use onesum_cluster::{Backend, Cluster, InitOptions, read_cluster_access};
+use onesum_cluster::{Backend, Cluster, read_cluster_access};
 use onesum_storage::StoreAddress;
 use onesum_testing::{wait_until, wait_until_async};
 
