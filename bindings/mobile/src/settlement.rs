@@ -75,6 +75,12 @@ impl Participant {
             Ok((status, body)) => self.record_evidence(evidence, status, &body)?,
             Err(error) => Err(error),
         };
+        if let Err(error) = &result
+            && error.suggests_new_epoch()
+            && let Some(step) = self.plan_extra_request(&mut cursor, error)?
+        {
+            return Ok(step);
+        }
         let weight = match result {
             Ok(()) => 1,
             // A false claim costs only the refund, so it is not confirmed with the other aggregators.

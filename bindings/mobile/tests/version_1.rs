@@ -6,9 +6,9 @@ use onesum_client::{ClientError, DeviceFile, prepare_upload, read_trust_file};
 use onesum_mobile::{OnesumError, Participant, ParticipantConfig, Step, UploadStatus};
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, RoundNumber, Task, TaskParameters, Trust};
+use onesum_protocol::{Credential, Document, RoundNumber, TaskParameters, Trust, legacy};
 use onesum_testing::extract_fixture;
-use support::{build_reply, expect_request, get_entry};
+use support::{build_reply, expect_request};
 use tempfile::TempDir;
 
 #[test]
@@ -39,10 +39,19 @@ fn uploads_and_the_result_verify_with_either_trust_file() {
 
 #[test]
 fn pending_upload_recovers_its_receipt() {
-    let (directory, _, migrated) = extract_directory(3);
+    let (directory, old_trust, migrated) = extract_directory(3);
     let participant = open_participant(&directory, &migrated.trust);
     let lookup = expect_request(participant.resume_upload(2));
-    let receipt = migrated.sign_receipt(RoundNumber(2), &get_entry(&lookup));
+    let record = std::fs::read(
+        directory
+            .path()
+            .join(format!("mobile/{}", old_trust.task.digest()))
+            .join("2.upload"),
+    )
+    .unwrap();
+    // The header, the state and the round precede the entry.
+    let entry: legacy::Entry = borsh::from_slice(&record[14..]).unwrap();
+    let receipt = migrated.sign_receipt(RoundNumber(2), &entry.0);
     let step = participant.handle_reply(&lookup.id, build_reply(200, receipt.to_bytes()));
     assert!(matches!(step, Ok(Step::Saved { round: 2, .. })), "{step:?}");
 }
@@ -64,10 +73,14 @@ fn check_unsent_upload(first_round: u64) {
     let step = participant.handle_reply(&lookup.id, reply);
     assert!(matches!(step, Err(OnesumError::RoundClosed(_))), "{step:?}");
 
-    let device = DeviceFile::open(directory.path().join("mobile/device.json")).unwrap();
+    let (next_task, key) = (Fixture::new(4), participant.get_public_key().unwrap());
+    let credential = Credential::issue(&next_task.enrolment_key, key.parse().unwrap());
+    let device =
+        DeviceFile::install_credential(directory.path().join("mobile/device.json"), credential)
+            .unwrap();
     let repeated = prepare_upload(
         &device,
-        &migrated.derive_round(RoundNumber(3)),
+        &next_task.derive_round(RoundNumber(3)),
         &[10, 20, 30, 40],
     );
     assert!(
@@ -91,14 +104,17 @@ fn transfer_with_the_old_trust_file_names_the_migration() {
 /// Returns the files, their trust file, and the task after a migration at `first_round`, with an extra
 /// receipt key that the tests hold.
 fn extract_directory(first_round: u64) -> (TempDir, Trust, Fixture) {
-    let (directory, mut migrated) = (TempDir::new().unwrap(), Fixture::new(1));
+    let (directory, mut migrated) = (
+        TempDir::new().unwrap(),
+        Fixture::with_legacy_parameters(|_| {}),
+    );
     extract_fixture("v1/local", directory.path());
     let old_trust = read_trust_file(directory.path().join("task/trust.toml")).unwrap();
     let parameters = TaskParameters {
         first_round: RoundNumber(first_round),
         ..old_trust.task.parameters().clone()
     };
-    migrated.trust.task = Task::new(parameters).unwrap();
+    migrated.trust.task = legacy::build_task(parameters).unwrap();
     migrated.trust.receipt_keys.extend(&old_trust.receipt_keys);
     (directory, old_trust, migrated)
 }
@@ -111,6 +127,7 @@ fn open_participant(directory: &TempDir, trust: &Trust) -> Participant {
         schema_json: None,
         max_failure_count: 1,
         download_urls: Vec::new(),
+        thread_count: 1,
     })
     .unwrap()
 }

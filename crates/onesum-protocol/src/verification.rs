@@ -116,14 +116,16 @@ impl VerifiedOutcome {
     /// Checks that this outcome directly follows `previous`, which may be `None` if it
     /// [starts a chain](Self::starts_chain).
     ///
-    /// The first outcome of an epoch follows the one that the epoch names, or any in its gap.
+    /// The first outcome of an epoch follows the one that the epoch names, or any in a gap. Recoveries
+    /// without an outcome between them each have their own gap.
     pub fn verify_chain(&self, previous: Option<&Self>) -> Result<(), VerificationError> {
         let (round, digest) = (self.round.number(), self.outcome().previous_digest);
         let is_linked = match (self.find_started_epoch(), previous.map(Self::outcome)) {
             (Some(epoch), previous) => {
                 digest == epoch.get_previous_digest()
                     && previous.is_none_or(|previous| {
-                        epoch.follows_outcome(previous) || epoch.gap().contains(&previous.round())
+                        epoch.follows_outcome(previous)
+                            || self.round.task().find_gap(previous.round()).is_some()
                     })
             }
             (None, Some(previous)) => {

@@ -37,6 +37,8 @@ fn serve_request(app: &App, request: &HttpRequest, is_reverted: bool) -> HttpRep
             ..serde_json::from_slice(&announce_round(&app.fixture, round)).unwrap()
         };
         build_reply(200, serde_json::to_vec(&current).unwrap())
+    } else if request.url.ends_with("/epochs") {
+        build_reply(200, app.fixture.trust.task.to_chain().to_bytes())
     } else if request.url.contains("/outcome") {
         encode_problem(&Problem {
             needs_confirmation: true,
@@ -114,6 +116,6 @@ fn each_transfer_confirms_once_unless_the_service_is_behind_the_witness() {
     let app = App::create_unenrolled();
     assert_eq!(
         list_requests(&app, app.launch().find_round(), false),
-        "current"
+        "current epochs current"
     );
 }

@@ -8,10 +8,7 @@ use onesum_mobile::{
     AbortReason, DataType, HttpReply, HttpRequest, OnesumError, ReplyBody, Step, TensorSet,
 };
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{
-    Certificate, Digest, Document, Hashable, MemberList, ModelDigest, Outcome, Verdict,
-    join_result, split_result,
-};
+use onesum_protocol::{Certificate, Document, Hashable, MemberList, ModelDigest, Outcome, Verdict};
 use onesum_tensors::Model;
 
 use crate::support::{
@@ -112,6 +109,7 @@ fn pending_outcome_is_polled_without_limit_and_an_abort_is_a_result() {
         assert!(!request.delay.is_zero());
     }
     let outcome = app.fixture.certify(build_first_outcome(&app.fixture));
+    app.store_chain();
     let step = app.reply(&request, build_reply(200, outcome.to_bytes()));
     assert!(matches!(step, Ok(Step::Downloaded { round: 1 })));
     let result = app.launch().verify_result(1).unwrap();
@@ -197,20 +195,12 @@ fn refused_proof_falls_back_to_the_list_which_proves_an_omission() {
 #[test]
 fn certified_sum_that_is_wrong_fails_verification() {
     let (app, mut publication) = create_member();
-    let (mut values, opening) = split_result(&publication.sum, ELEMENT_COUNT + 1).unwrap();
-    values[3] += 1;
-    publication.sum = join_result(&values, opening);
-    let mut outcome = read_outcome(&publication);
-    let Verdict::Published { sum_digest, .. } = &mut outcome.verdict else {
-        unreachable!()
-    };
-    *sum_digest = Digest::hash_bytes(&publication.sum);
-    publication.outcome = app.fixture.certify(outcome).to_bytes();
+    publication.forge_sum(&app.fixture, |values| values[3] += 1);
     download_until(&app, &publication, "nothing");
     assert_error!(
         app.launch().verify_result(ROUND.0),
         VerificationFailed,
-        "not the sum"
+        "a wrong row"
     );
 }
 

@@ -3,14 +3,16 @@
 use onesum_mobile::{AbortReason, HttpReply, HttpRequest, OnesumError, Step, UploadStatus};
 use onesum_protocol::api::{CurrentRound, ErrorCode, encode_base64};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, Hashable, MemberList, Outcome, RoundNumber, Witness};
+use onesum_protocol::{
+    Document, Hashable, MemberList, Outcome, ROUNDS_PER_RECOVERY, RoundNumber, Witness,
+};
 
 use crate::support::{
     ROUND, announce_round, build_first_outcome, build_reply, expect_request, get_entry,
 };
 use crate::{App, assert_error, build_problem, generate_update};
 
-const RECOVERED_ROUND: RoundNumber = RoundNumber(1_000_001);
+const RECOVERED_ROUND: RoundNumber = RoundNumber(ROUNDS_PER_RECOVERY + 1);
 
 /// Aggregators at one point of a task's history. They take no upload.
 struct Service {
@@ -40,11 +42,7 @@ impl Service {
     /// The service after a recovery whose gap starts at [`ROUND`].
     fn recover(fixture: &Fixture) -> Self {
         let first = build_first_outcome(fixture);
-        Self::new(
-            &fixture.recover(Some(&first), RECOVERED_ROUND),
-            RECOVERED_ROUND,
-            &[first],
-        )
+        Self::new(&fixture.recover(Some(&first), 1), RECOVERED_ROUND, &[first])
     }
 
     fn run_transfer(&mut self, app: &App, mut step: Step) -> Result<Step, OnesumError> {
@@ -202,14 +200,17 @@ fn a_phone_follows_a_recovery_and_never_goes_back() {
         "only the first search fetches the epochs"
     );
 
-    for open_round in [ROUND, RECOVERED_ROUND.next()] {
-        let mut old = Service::new(&app.fixture, open_round, &[]);
+    let fork = app.fixture.recover(None, 1);
+    for (fixture, open_round) in [(&app.fixture, ROUND), (&fork, RECOVERED_ROUND.next())] {
+        let mut old = Service::new(fixture, open_round, &[]);
         assert_error!(old.find_round(&app), Rollback);
         assert_eq!(
             old.witnesses[0].epochs,
             recovered.fixture.trust.task.to_chain()
         );
     }
+    let mut out_of_range = Service::new(&app.fixture, RECOVERED_ROUND.next(), &[]);
+    assert_error!(out_of_range.find_round(&app), InvalidReply, "link");
 }
 
 #[test]
@@ -217,11 +218,11 @@ fn the_first_result_of_an_epoch_needs_no_previous_outcome() {
     let app = App::create();
     let mut recovered = Service::recover(&app.fixture);
     let fixture = &recovered.fixture;
-    let (round, epoch_digest) = (
+    let (round, previous_digest) = (
         fixture.derive_round(RECOVERED_ROUND),
-        fixture.trust.task.epoch().unwrap().digest(),
+        fixture.trust.task.epoch().unwrap().last_outcome_digest,
     );
-    let outcome = fixture.build_aborted_outcome(&round, epoch_digest, &MemberList::default());
+    let outcome = fixture.build_aborted_outcome(&round, previous_digest, &MemberList::default());
     recovered.outcomes.push(outcome);
     recovered.download_result(&app, RECOVERED_ROUND).unwrap();
     let result = app.launch().verify_result(RECOVERED_ROUND.0).unwrap();
@@ -239,7 +240,7 @@ fn a_round_in_a_gap_is_final_with_or_without_a_receipt() {
     assert_error!(
         recovered.run_transfer(&app, step),
         RoundClosed,
-        "continues at round 1000001"
+        "continues at round 1000000001"
     );
     assert_eq!(
         app.launch().list_uploads().unwrap()[1].status,
@@ -265,11 +266,15 @@ fn an_unproven_gap_or_a_forged_chain_changes_nothing() {
 
     let mut forged = Service::recover(&app.fixture);
     *forged.encoded_chain.last_mut().unwrap() ^= 1;
-    assert_error!(forged.find_round(&app), InvalidReply, "owner_keys");
+    assert_error!(
+        forged.find_round(&app),
+        InvalidReply,
+        "replica votes of link 1"
+    );
     assert_error!(
         forged.download_result(&app, ROUND),
         InvalidReply,
-        "owner_keys"
+        "replica votes of link 1"
     );
     assert_eq!(service.find_round(&app), Ok(1));
     assert!(app.list_files().is_empty());
@@ -306,11 +311,7 @@ fn recover_with_certificates_in_gap(fixture: &Fixture) -> Service {
     let first = build_first_outcome(fixture);
     let round = fixture.derive_round(ROUND);
     let second = fixture.build_aborted_outcome(&round, first.digest(), &MemberList::default());
-    Service::new(
-        &fixture.recover(None, RECOVERED_ROUND),
-        RECOVERED_ROUND,
-        &[first, second],
-    )
+    Service::new(&fixture.recover(None, 1), RECOVERED_ROUND, &[first, second])
 }
 
 fn download_abort_reason(

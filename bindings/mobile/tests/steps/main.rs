@@ -1,6 +1,7 @@
 //! Drives the exported API with scripted replies. The participant is reopened before every call, as
 //! if the app were killed between any two.
 
+mod check;
 mod check_in;
 mod confirmation;
 mod download;
@@ -16,6 +17,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use onesum_client::{WitnessFile, record_progress};
 use onesum_mobile::{
     HttpReply, HttpRequest, OnesumError, OpenRound, Participant, ParticipantConfig, Step,
 };
@@ -69,7 +71,14 @@ impl App {
     fn create() -> Self {
         let app = Self::create_unenrolled();
         support::enrol_participant(&app.launch(), &app.fixture);
+        app.store_chain();
         app
+    }
+
+    /// Gives the device the fixture's chain, as its first transfer would.
+    fn store_chain(&self) {
+        let file = WitnessFile(Path::new(&self.config.directory).join("device.json"));
+        record_progress(&file, &self.fixture.trust.task, None).unwrap();
     }
 
     fn launch(&self) -> Participant {
@@ -103,6 +112,7 @@ impl App {
 
     fn find_round_with_model(&self, round: RoundNumber, model: ModelDigest) -> Arc<OpenRound> {
         let request = expect_request::<()>(Ok(self.launch().find_round()));
+        self.store_chain();
         match self.reply(
             &request,
             build_reply(200, announce_model(&self.fixture, round, model)),

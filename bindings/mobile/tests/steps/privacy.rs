@@ -141,7 +141,11 @@ fn refused_upload_is_refunded_only_if_the_member_list_lacks_the_device() {
         let round = app.fixture.derive_round(ROUND);
         let submission = match is_member {
             true => read_submission(&request),
-            false => (app.fixture).prepare(&round, 0, &vec![0; round.task().layout().dimension()]),
+            false => (app.fixture).prepare(
+                &round,
+                0,
+                &vec![0; round.task().parameters().dimension as usize],
+            ),
         };
         assert_error!(
             app.reply(&request, build_problem(ErrorCode::RoundFull)),
@@ -163,4 +167,22 @@ fn refused_upload_is_refunded_only_if_the_member_list_lacks_the_device() {
         assert_eq!(paths.last().unwrap(), "2/members");
         assert_eq!(get_spent_zcdp(&app) > 0.0, is_member);
     }
+}
+
+#[test]
+fn check_in_fetches_the_link_that_its_evidence_names() {
+    let app = create_noisy_app();
+    prepare_tensor(&app, RoundNumber::FIRST, 1, 5).unwrap();
+    let grown = app.fixture.grow(None);
+    let abort = grown.certify(build_first_outcome(&app.fixture));
+    let mut step = app.launch().check_in(Duration::ZERO, 1_250_000);
+    while let Ok(Step::Send { request }) = &step {
+        let body = match request.url.rsplit('/').next().unwrap() {
+            "check-in" => build_later_schedule(&app),
+            "epochs" => grown.trust.task.to_chain().to_bytes(),
+            _ => abort.to_bytes(),
+        };
+        step = app.reply(request, build_reply(200, body));
+    }
+    assert_eq!(get_spent_zcdp(&app), 0.0);
 }

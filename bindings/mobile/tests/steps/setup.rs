@@ -151,7 +151,7 @@ fn update_of_another_schema_is_refused_and_stays_usable() {
 
 #[test]
 fn invalid_announcements_are_tried_once_at_each_url() {
-    let app = App::create();
+    let app = App::create_unenrolled();
     let forged = build_reply(200, announce_round(&Fixture::new(1), ROUND));
     let first = expect_request::<()>(Ok(app.launch().find_round()));
     let second =

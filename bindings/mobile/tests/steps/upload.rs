@@ -30,14 +30,11 @@ fn receipt_is_kept_and_the_body_deleted() {
             .url
             .contains(&format!("{base_path}/rounds/2/updates/"))
     );
-    assert!(
-        app.fixture
-            .sum_submissions(
-                &app.fixture.derive_round(ROUND),
-                &[read_submission(&request)]
-            )
-            .is_ok()
-    );
+    let (round, submission) = (app.fixture.derive_round(ROUND), read_submission(&request));
+    let prefix = app.fixture.parse_prefix(&round, &submission);
+    let mut validator = prefix.create_validator();
+    validator.update(&submission.body[round.body_offset()..]);
+    assert!(validator.finalize().is_ok() && prefix.verify_proof());
     assert_status(&app, UploadStatus::Pending);
 
     app.grant_receipt(&request, &entry).unwrap();
@@ -313,19 +310,15 @@ fn revocation_is_not_final_while_an_earlier_request_may_arrive() {
 }
 
 #[test]
-fn padded_body_of_release_0_2_is_resent_without_its_padding() {
-    let app = App::create();
-    let path = expect_request(app.prepare(ROUND, &generate_update(1)))
-        .body_path
-        .unwrap();
-    let body = fs::read(&path).unwrap();
-    let padding = vec![0; app.fixture.trust.task.layout().hash_padding_size()];
-    assert!(!padding.is_empty());
-    fs::write(&path, [&body[..], &padding].concat()).unwrap();
-
-    let lookup = expect_request(app.launch().resume_upload(ROUND.0));
-    let upload = expect_request(app.reply(&lookup, build_problem(ErrorCode::NoReceipt)));
-    assert!(fs::read(upload.body_path.unwrap()).unwrap() == body);
+fn upload_to_replaced_round_keys_can_be_prepared_again() {
+    let (app, update) = (App::create(), generate_update(1));
+    let request = expect_request(app.prepare(ROUND, &update));
+    assert_error!(
+        app.reply(&request, build_problem(ErrorCode::StaleRoundKeys)),
+        StaleRoundKeys
+    );
+    assert!(app.list_files().is_empty());
+    app.save_upload(app.prepare(ROUND, &update));
 }
 
 #[test]

@@ -12,8 +12,8 @@ use onesum_mobile::{HttpReply, HttpRequest, Participant, ParticipantConfig, Repl
 use onesum_protocol::api::{CurrentRound, ENTRY_HEADER, decode_base64, encode_base64};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Credential, Digest, Document, Entry, Hashable, MIN_MEMBER_COUNT, MemberList, ModelDigest,
-    Outcome, RoundNumber, Submission, Trust,
+    Certificate, Credential, Digest, Document, Entry, Hashable, MIN_MEMBER_COUNT, MemberList,
+    ModelDigest, Outcome, RoundNumber, Submission, Trust,
 };
 use onesum_tensors::{DataType, Schema, SchemaParameters, TensorSpec};
 
@@ -52,7 +52,8 @@ pub fn generate_tensor(element_count: usize, seed: u32) -> Vec<f32> {
 pub fn create_fixture(schema: &Schema) -> Fixture {
     Fixture::with_parameters(|parameters| {
         parameters.dimension = schema.dimension() as u32;
-        parameters.norm_bound = schema.select_norm_bound(None).ok();
+        parameters.norm_bound = schema.select_norm_bound(None).ok().flatten();
+        parameters.value_type = schema.value_type();
         parameters.schema_digest = Some(schema.digest());
     })
 }
@@ -68,6 +69,7 @@ pub fn build_config(directory: &Path, trust: &Trust, schema: &Schema) -> Partici
         schema_json: Some(schema.to_json()),
         max_failure_count: 12,
         download_urls: Vec::new(),
+        thread_count: 2,
     }
 }
 
@@ -167,12 +169,27 @@ impl Publication {
         }
     }
 
+    /// Has the replicas certify the sum after `alter_values`.
+    pub fn forge_sum(&mut self, fixture: &Fixture, alter_values: impl FnOnce(&mut [i64])) {
+        let outcome = Certificate::from_bytes(&self.outcome).unwrap().statement;
+        let (outcome, sum) = fixture.forge_result(&outcome, &self.sum, alter_values);
+        (self.outcome, self.sum) = (fixture.certify(outcome).to_bytes(), sum);
+    }
+
     /// Answers as an honest aggregator would.
     pub fn serve_request(&self, request: &HttpRequest) -> HttpReply {
         let path = request.url.split_once("/rounds/").unwrap().1;
         let body = match path.split_once('?').map_or(path, |(path, _)| path) {
             "1/outcome" => self.previous_outcome.clone(),
             "2/outcome" => self.outcome.clone(),
+            "2/sum" if request.download_path.is_none() => {
+                let bounds = request.headers["range"]
+                    .strip_prefix("bytes=")
+                    .unwrap()
+                    .split('-');
+                let bounds = Vec::from_iter(bounds.map(|bound| bound.parse::<usize>().unwrap()));
+                return build_reply(206, &self.sum[bounds[0]..=bounds[1]]);
+            }
             "2/sum" => self.sum.clone(),
             "2/members" => self.members.to_bytes(),
             path => {

@@ -135,7 +135,10 @@ impl SendProgress {
 
 impl Uploader<'_> {
     async fn run(mut self) -> Result<Receipt, ClientError> {
-        let mut request = NextRequest::Send { offset: 0 };
+        let mut request = match self.upload.ticket.entry.is_legacy() {
+            true => NextRequest::LookUp,
+            false => NextRequest::Send { offset: 0 },
+        };
         let mut has_reply = false;
         loop {
             let url_index = self.failover.wait_for_url().await?;

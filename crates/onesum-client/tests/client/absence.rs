@@ -8,7 +8,7 @@ use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{ErrorCode, Problem};
 use tokio::time::{Instant, sleep};
 
-use crate::epochs::{FIRST_ROUND, expect_gap};
+use crate::epochs::{FIRST_ROUND, SECOND_FIRST_ROUND, expect_gap};
 use crate::mock::{Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION};
 use crate::witness::submit_value;
 
@@ -18,7 +18,7 @@ const PUBLISHED_ROUND: RoundNumber = RoundNumber(2);
 fn recover_before_published_round() -> Arc<Mock> {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     mock.publish_results();
-    mock.recover(0, FIRST_ROUND)
+    mock.recover(0, 1)
 }
 
 fn expect_refusal<T>(result: Result<T, ClientError>) -> ErrorCode {
@@ -120,7 +120,7 @@ async fn a_witnessed_round_is_never_reported_as_a_gap() {
     };
     fetch_result(&mock, PUBLISHED_ROUND).await.unwrap();
 
-    let recovered = mock.recover(1, FIRST_ROUND);
+    let recovered = mock.recover(1, 1);
     recovered.state.lock().results.remove(&PUBLISHED_ROUND);
     for _ in 0..2 {
         let result = fetch_result(&recovered, PUBLISHED_ROUND).await;
@@ -156,12 +156,12 @@ async fn a_published_round_is_no_gap_although_its_predecessor_is_reported_as_one
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_yields_an_epoch_that_is_inside_a_later_gap() {
-    let first = Mock::new(1).recover(0, FIRST_ROUND);
+    let first = Mock::new(1).recover(0, 1);
     first.abort_round();
-    let second = first.recover(0, 2 * FIRST_ROUND);
+    let second = first.recover(0, 2);
     second.abort_round();
     let mut follower = second.build_client(1).follow_outcomes(RoundNumber::FIRST);
-    for (gap_start, next_round) in [(1, FIRST_ROUND), (FIRST_ROUND + 1, 2 * FIRST_ROUND)] {
+    for (gap_start, next_round) in [(1, FIRST_ROUND), (FIRST_ROUND + 1, SECOND_FIRST_ROUND)] {
         let gap = expect_gap(follower.fetch_next_outcome(Wait::NonBlocking).await);
         assert_eq!(gap, (gap_start, next_round));
         let outcome = follower.fetch_next_outcome(Wait::NonBlocking).await;
@@ -212,7 +212,7 @@ async fn a_silent_aggregator_delays_a_series_of_claims_once_and_is_asked_again_l
 async fn a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     mock.publish_results();
-    let recovered = mock.recover(1, FIRST_ROUND);
+    let recovered = mock.recover(1, 1);
     let client = recovered.build_client(1).with_device(mock.build_device());
     client.fetch_epochs().await.unwrap();
     let fetch_result = || client.fetch_result(PUBLISHED_ROUND, None, Wait::NonBlocking);

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use onesum_client::{Bundle, BundleError, ClientError, RoundResult, npy};
 use onesum_protocol::testing::{Fixture, generate_mutants};
-use onesum_protocol::{Digest, Document, MemberList, Outcome, RoundNumber, Verdict, Vote};
+use onesum_protocol::{
+    Digest, Document, Linked, MemberList, Outcome, RoundNumber, SumBinding, Verdict, Vote,
+};
 use tempfile::TempDir;
 
 use crate::mock::{FinishedRound, PUBLISHED_DIMENSION, get_published_round};
@@ -40,11 +42,14 @@ impl Scenario {
     fn audit(&self) -> Result<RoundResult, ClientError> {
         let receipt = get_published_round().sign_member_receipt(&self.fixture);
         Bundle::read(&self.get_path(""), &self.fixture.trust.task)?
-            .audit(&self.fixture.trust, Some(&receipt))
+            .audit(&self.fixture.without_genesis().trust, Some(&receipt))
     }
 
     fn assert_rejected(&self, expected: &str) {
-        let message = self.audit().unwrap_err().to_string();
+        let trust = self.fixture.without_genesis().trust;
+        let result = Bundle::read(&self.get_path(""), &trust.task)
+            .and_then(|bundle| bundle.audit(&trust, None));
+        let message = result.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
 }
@@ -54,18 +59,9 @@ impl Scenario {
 type Alteration = (fn(&mut FinishedRound), &'static str);
 
 const ALTERATIONS: [Alteration; 8] = [
-    (
-        |round| round.sum[39] += 1,
-        "not the sum of the members' updates",
-    ),
-    (
-        |round| round.sum.swap(0, 1),
-        "not the sum of the members' updates",
-    ),
-    (
-        |round| round.sum[0] = i64::MAX,
-        "not the sum of the members' updates",
-    ),
+    (|round| round.sum[39] += 1, "a wrong row"),
+    (|round| round.sum.swap(0, 1), "a wrong row"),
+    (|round| round.sum[0] = 1 << 60, "a wrong row"),
     (
         |round| edit_members(round, |entries| entries.truncate(999)),
         "999 members",
@@ -73,7 +69,7 @@ const ALTERATIONS: [Alteration; 8] = [
     (
         |round| {
             edit_members(round, |entries| {
-                entries[3].commitment = entries[4].commitment
+                entries[3].header_digest = entries[4].header_digest
             })
         },
         "entry 3 is invalid",
@@ -84,11 +80,17 @@ const ALTERATIONS: [Alteration; 8] = [
     ),
     (
         |round| {
-            if let Verdict::Published { commitment_sum, .. } = &mut round.outcome.verdict {
-                *commitment_sum = round.members.entries()[0].commitment;
+            if let Verdict::Published {
+                binding: SumBinding::V3 {
+                    row_sums_digest, ..
+                },
+                ..
+            } = &mut round.outcome.verdict
+            {
+                row_sums_digest.0[0] ^= 1;
             }
         },
-        "not the sum of the members' updates",
+        "differs from the certified sum",
     ),
     (
         |round| round.outcome.descriptor.round = RoundNumber(3),
@@ -110,9 +112,13 @@ fn apply_alteration(alter: fn(&mut FinishedRound)) -> FinishedRound {
     alter(&mut round);
     round.outcome.members = round.members.to_set();
     round.outcome.list_digest = Digest::hash_bytes(&round.members.to_bytes());
-    let result = round.encode_result();
-    if let Verdict::Published { sum_digest, .. } = &mut round.outcome.verdict {
-        *sum_digest = Digest::hash_bytes(&result);
+    if round.sum != get_published_round().sum {
+        let replace_values = |values: &mut [i64]| values.copy_from_slice(&round.sum);
+        (round.outcome, round.result) = Fixture::new(PUBLISHED_DIMENSION).forge_result(
+            &round.outcome,
+            &round.result,
+            replace_values,
+        );
     }
     round
 }
@@ -149,14 +155,16 @@ fn every_alteration_is_rejected_whoever_signs_it() {
         }
         certificate.statement = round.outcome;
         write_certificate(certificate.to_bytes());
-        scenario.assert_rejected("invalid signature");
-        certificate.votes =
-            [0, 1, 2].map(|index| Vote::sign(&round.outcome, index, &fixture.receipt_key));
+        scenario.assert_rejected("the signature of index 0 is invalid");
+        let linked = Linked::new(certificate.link_digest, &round.outcome);
+        certificate.votes = [0, 1, 2]
+            .map(|index| Vote::sign(&linked, index, &fixture.receipt_key))
+            .into();
         write_certificate(certificate.to_bytes());
-        scenario.assert_rejected("invalid signature");
-        certificate.votes = [Vote::sign(&round.outcome, 0, &fixture.voting_keys[0]); 3];
+        scenario.assert_rejected("the signature of index 0 is invalid");
+        certificate.votes = vec![Vote::sign(&linked, 0, &fixture.voting_keys[0]); 3];
         write_certificate(certificate.to_bytes());
-        scenario.assert_rejected("not from distinct replicas");
+        scenario.assert_rejected("ascending");
     }
 }
 
@@ -169,7 +177,8 @@ fn a_damaged_or_missing_file_is_rejected() {
         "previous-outcome.bin",
         "members.bin",
         "sum.npy",
-        "opening.bin",
+        "result.bin",
+        "epochs.bin",
     ] {
         let path = scenario.get_path(name);
         let original = fs::read(&path).unwrap();
@@ -218,17 +227,31 @@ fn an_aborted_round_replaces_an_older_bundle_and_admits_no_sum() {
     assert_eq!(fs::read_dir(scenario.get_path("..")).unwrap().count(), 1);
 
     fs::write(
-        scenario.get_path("opening.bin"),
-        &get_published_round().opening,
-    )
-    .unwrap();
-    assert!(matches!(audit(), Err(ClientError::MissingFile("sum"))));
-    fs::write(
         scenario.get_path("sum.npy"),
         npy::encode_sum(&get_published_round().sum),
     )
     .unwrap();
+    assert!(matches!(
+        audit(),
+        Err(ClientError::MissingFile("result.bin"))
+    ));
+    fs::write(
+        scenario.get_path("result.bin"),
+        &get_published_round().result,
+    )
+    .unwrap();
     assert!(audit().unwrap_err().to_string().contains("aborted"));
+}
+
+#[test]
+fn values_that_differ_from_the_certified_result_are_rejected() {
+    let (scenario, mut values) = (Scenario::new(), get_published_round().sum.clone());
+    values[39] += 1;
+    fs::write(scenario.get_path("sum.npy"), npy::encode_sum(&values)).unwrap();
+    assert!(matches!(
+        scenario.audit(),
+        Err(ClientError::Bundle(BundleError::SumMismatch))
+    ));
 }
 
 #[test]
@@ -252,7 +275,10 @@ fn a_mutated_file_is_refused_or_gives_the_same_result() {
     let read_files = || {
         let bundle = Bundle::read(&scenario.get_path(""), &scenario.fixture.trust.task).ok()?;
         let files = bundle.files.clone();
-        Some((bundle, (files.outcome, files.sum, files.members)))
+        Some((
+            bundle,
+            (files.epochs, files.outcome, files.sum, files.members),
+        ))
     };
     let (_, expected) = read_files().unwrap();
     for name in [
@@ -260,7 +286,8 @@ fn a_mutated_file_is_refused_or_gives_the_same_result() {
         "outcome.bin",
         "members.bin",
         "sum.npy",
-        "opening.bin",
+        "result.bin",
+        "epochs.bin",
     ] {
         let path = scenario.get_path(name);
         let original = fs::read(&path).unwrap();
@@ -268,7 +295,9 @@ fn a_mutated_file_is_refused_or_gives_the_same_result() {
             fs::write(&path, bytes).unwrap();
             if let Some((bundle, _)) = read_files().filter(|(_, files)| *files != expected) {
                 assert!(
-                    bundle.audit(&scenario.fixture.trust, None).is_err(),
+                    bundle
+                        .audit(&scenario.fixture.without_genesis().trust, None)
+                        .is_err(),
                     "{name}"
                 );
             }

@@ -2,7 +2,7 @@
 
 use onesum_client::{ClientError, MemoryDevice, prepare_upload};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, MemberList, RoundNumber, Submission, split_result};
+use onesum_protocol::{Digest, MemberList, RoundNumber, Submission};
 use onesum_tensors::{Model, Schema, Tensor, Values, WeightedMean};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -40,8 +40,8 @@ fn compute_mean(
             is_clipped: upload.is_clipped,
         });
     }
-    let (_, result) = fixture.publish_sum(&round, Digest::default(), &members, &submissions);
-    let (sum, _) = split_result(&result, schema.dimension()).unwrap();
+    let (outcome, result) = fixture.publish_sum(&round, Digest::default(), &members, &submissions);
+    let sum = outcome.open_rows(round.task(), &result).unwrap();
     let is_clipped = submissions.last().unwrap().is_clipped;
     let schema = schema.clone().accept_unbounded_weight(true);
     Ok((schema.decode(&sum).unwrap(), is_clipped))
@@ -120,7 +120,7 @@ fn an_update_slightly_over_clip_norm_is_scaled_by_exactly_the_excess() {
             expected_scale * norm
         );
         let schema = Schema::from_json(&text).unwrap();
-        let norm_bound = schema.select_norm_bound(None).unwrap();
+        let norm_bound = schema.select_norm_bound(None).unwrap().unwrap();
         let (mean, is_clipped) = compute_mean(&schema, norm_bound, &tensors, 20).unwrap();
         let scale = fit_scale(&change, &mean);
         assert!((scale - expected_scale.min(1.0)).abs() < 0.001, "{scale}");

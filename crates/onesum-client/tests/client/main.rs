@@ -3,12 +3,14 @@
 mod absence;
 mod awaited_model;
 mod bundle;
+mod chain;
+mod check;
 mod clipping;
 mod dead_urls;
 mod device_file;
 mod epochs;
 mod evaluation;
-mod known_issues;
+mod migration;
 mod mock;
 mod model;
 mod npy;

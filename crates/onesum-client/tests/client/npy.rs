@@ -1,8 +1,7 @@
 //! Updates as NumPy writes them, and files that are not updates.
 
 use onesum_client::npy::{encode_sum, read_sum, read_update};
-use onesum_crypto::Layout;
-use onesum_protocol::testing::generate_mutants;
+use onesum_protocol::testing::{Fixture, generate_mutants};
 use tempfile::NamedTempFile;
 
 fn encode_file(descr: &str, fortran_order: &str, shape: &str, data: &[u8]) -> Vec<u8> {
@@ -24,8 +23,10 @@ fn write_file(bytes: &[u8]) -> NamedTempFile {
 }
 
 fn read(bytes: &[u8], dimension: usize, value_bits: u32) -> Result<Vec<i32>, String> {
-    let layout = Layout::new(dimension, value_bits, 1_000, None).unwrap();
-    read_update(write_file(bytes).path(), &layout).map_err(|error| error.to_string())
+    let fixture = Fixture::with_legacy_parameters(|parameters| {
+        (parameters.dimension, parameters.value_bits) = (dimension as u32, value_bits);
+    });
+    read_update(write_file(bytes).path(), &fixture.trust.task).map_err(|error| error.to_string())
 }
 
 #[test]

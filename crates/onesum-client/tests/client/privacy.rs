@@ -33,7 +33,8 @@ pub fn build_schema(noise_multiplier: f64) -> Schema {
 pub fn build_fixture(schema: &Schema, min_member_count: u32) -> Fixture {
     Fixture::with_parameters(|parameters| {
         parameters.dimension = schema.dimension() as u32;
-        parameters.norm_bound = schema.select_norm_bound(None).ok();
+        parameters.norm_bound = schema.select_norm_bound(None).ok().flatten();
+        parameters.value_type = schema.value_type();
         parameters.schema_digest = Some(schema.digest());
         parameters.min_member_count = min_member_count;
     })
@@ -194,7 +195,7 @@ fn an_update_without_noise_is_refused_by_a_task_of_another_schema() {
 #[test]
 fn a_task_with_another_norm_bound_is_refused_whatever_the_update() {
     let mut phone = Phone::new();
-    let expected = phone.schema.select_norm_bound(None).unwrap();
+    let expected = phone.schema.select_norm_bound(None).unwrap().unwrap();
     for norm_bound in [expected / 100, expected - 1] {
         phone.fixture = Fixture::with_parameters(|parameters| {
             *parameters = phone.fixture.trust.task.parameters().clone();

@@ -204,7 +204,7 @@ async fn a_gap_refunds_nothing() {
     let mut phone = Phone::new(2.0);
     phone.mock.abort_round();
     phone.submit_value(0.1).await.unwrap();
-    phone.mock = phone.mock.recover(1, 5);
+    phone.mock = phone.mock.recover(1, 1);
     phone.mock.abort_round();
     assert_eq!(phone.count_charged_rounds().await, 1);
     assert_eq!(phone.mock.count_requests("/2/outcome"), 1);

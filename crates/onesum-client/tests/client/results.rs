@@ -120,7 +120,7 @@ async fn a_download_resumes_at_any_aggregator() {
     check_as_member(&mock, NODE_COUNT).await.unwrap();
     assert_eq!(
         mock.count_requests("/sum"),
-        get_published_round().encode_result().len().div_ceil(10)
+        get_published_round().result.len().div_ceil(10)
     );
 }
 

@@ -41,7 +41,7 @@ impl Service {
     }
 
     fn build_options(&self) -> CheckInOptions {
-        let upload_size = self.fixture.trust.task.layout().upload_size() as u64;
+        let upload_size = self.fixture.trust.task.compute_upload_size(4) as u64;
         CheckInOptions {
             uplink_bytes_per_second: upload_size / UPLOAD_TIME.as_secs(),
             ..CheckInOptions::default()

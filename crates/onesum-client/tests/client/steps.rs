@@ -138,7 +138,7 @@ fn error_replies_are_classified() {
     assert_eq!(
         interpret_problem(excessive_offset).unwrap(),
         UploadStep::Send {
-            offset: mock.fixture.trust.task.layout().upload_size() as u64 - 1
+            offset: mock.fixture.trust.task.compute_upload_size(4) as u64 - 1
         }
     );
     let refusal =

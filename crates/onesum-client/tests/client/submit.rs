@@ -184,7 +184,7 @@ async fn concurrent_submissions_of_one_update_get_one_receipt() {
         "PUT",
         Fault::ThrottleUpload {
             buffer_chunk_count: 100,
-            bytes_per_second: scenario.mock.fixture.trust.task.layout().upload_size() as u32,
+            bytes_per_second: scenario.mock.fixture.trust.task.compute_upload_size(4) as u32,
         },
     );
     let (first, second) = tokio::join!(scenario.submit(UPDATE), scenario.submit(UPDATE));
@@ -329,32 +329,16 @@ async fn invalid_input_sends_and_records_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unattested_enclave_gets_no_update() {
-    let scenario = Scenario::new();
-    let mut trust = scenario.mock.fixture.trust.clone();
-    trust.measurements = vec![Digest([7; 32])];
-    let urls = scenario
-        .mock
-        .build_client(NODE_COUNT)
-        .aggregators()
-        .urls()
-        .to_vec();
-    let client = onesum_client::Client::with_transport(
-        trust,
-        urls,
-        scenario.mock.clone(),
-        Default::default(),
-    )
-    .unwrap();
+    let mut fixture = Scenario::new().mock.fixture.clone();
+    // The replicas attest this binary, which the chain's roster lacks.
+    fixture.trust.measurements = vec![Digest([7; 32])];
+    let scenario = Scenario::with_fixture(fixture);
+    let client = scenario.mock.build_client(NODE_COUNT);
     let error = client
         .submit(scenario.device.clone(), UPDATE, &scenario.options)
         .await
         .unwrap_err();
-    assert!(
-        error
-            .to_string()
-            .contains("not in the trust file's measurements"),
-        "{error}"
-    );
+    assert!(error.to_string().contains("measurement"), "{error}");
     assert_eq!(
         (
             scenario.count_attempts(),
@@ -399,7 +383,8 @@ async fn clipping_is_reported_on_the_first_attempt_and_on_a_repeated_one() {
 async fn the_time_estimate_covers_the_proof_of_a_full_size_update() {
     let mock = Mock::new(2_000_000);
     let uplink = SubmitOptions::default().uplink_bytes_per_second;
-    for (remaining_ms, expected) in [(12_300, true), (12_100, false)] {
+    // One second, and 14.3 MB at 5 MB/s to prepare and at 1.25 MB/s to send.
+    for (remaining_ms, expected) in [(15_400, true), (15_200, false)] {
         mock.set_remaining_time(Duration::from_millis(remaining_ms));
         let open = mock.build_client(1).fetch_open_round().await.unwrap();
         assert_eq!(open.has_time_for_upload(uplink), expected);

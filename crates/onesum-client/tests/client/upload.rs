@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::mock::{Fault, Mock, NODE_COUNT};
 
 const DIMENSION: u32 = 200_000;
-const UPLOAD_SIZE: usize = 1_481_056;
+const UPLOAD_SIZE: usize = 1_457_904;
 const CHUNK_SIZE: usize = 64 << 10;
 
 struct Scenario {
@@ -380,7 +380,7 @@ async fn a_proxy_s_413_is_explained_with_the_upload_size() {
     scenario.mock.inject_always("PUT", refusal);
     let error = scenario.try_upload(1).await.unwrap_err().to_string();
     assert!(
-        error.contains("proxy") && error.contains("1481056 bytes"),
+        error.contains("proxy") && error.contains("1457904 bytes"),
         "{error}"
     );
     assert_eq!(scenario.mock.count_requests(""), 1);
@@ -431,7 +431,7 @@ async fn a_permanent_outage_reports_each_url() {
 #[tokio::test(start_paused = true)]
 async fn a_corrupted_prefix_restarts_the_upload_once() {
     let scenario = Scenario::new();
-    let key = (0, scenario.upload.ticket.entry.body_digest);
+    let key = (0, scenario.upload.ticket.entry.header_digest);
     scenario
         .mock
         .state

@@ -4,14 +4,17 @@ use std::fs;
 use std::sync::Arc;
 
 use onesum_client::{
-    Bundle, BundleError, Client, ClientError, DeviceFile, SubmitOptions, UploadTicket, npy,
-    read_receipt_file, read_trust_file,
+    Bundle, BundleError, Client, ClientError, DeviceFile, DeviceStore, SubmitOptions, UploadTicket,
+    npy, read_receipt_file, read_trust_file,
 };
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, ModelDigest, RoundNumber, Task, TaskParameters, Trust};
+use onesum_protocol::{
+    Document, Hashable, ModelDigest, RoundNumber, TaskParameters, Trust, hash_update, legacy,
+};
 use onesum_testing::extract_fixture;
 use tempfile::TempDir;
 
+use crate::migration::assert_update_is_used;
 use crate::mock::{Fault, Mock};
 
 /// Returns the files, their trust file, and that of the task after a migration in round 2.
@@ -24,9 +27,9 @@ fn extract_deployment() -> (TempDir, Trust, Trust) {
         ..old_trust.task.parameters().clone()
     };
     let new_trust = Trust {
-        version: Trust::VERSION,
+        version: 2,
         url_key: Fixture::new(1).trust.url_key,
-        task: Task::new(parameters).unwrap(),
+        task: legacy::build_task(parameters).unwrap(),
         ..old_trust.clone()
     };
     (directory, old_trust, new_trust)
@@ -82,42 +85,71 @@ fn the_old_trust_file_is_refused_online_and_for_a_new_bundle() {
 async fn an_update_from_before_the_migration_recovers_its_receipt() {
     let (directory, _, trust) = extract_deployment();
     let resolve = |name| directory.path().join(name);
-    let update = npy::read_update(&resolve("updates/1-0.npy"), trust.task.layout()).unwrap();
+    let update = npy::read_update(&resolve("updates/1-0.npy"), &trust.task).unwrap();
     let mock = Mock::with_fixture(Fixture {
         trust,
         ..Fixture::new(4)
     });
-    let mut current: serde_json::Value =
-        serde_json::from_slice(&fs::read(resolve("current-round.reply")).unwrap()).unwrap();
-    current["model_digest"] = ModelDigest::NONE.to_string().into();
-    current["receipt_key"] = mock.fixture.trust.receipt_keys[0].to_string().into();
     let expected = read_receipt_file(resolve("receipts/1-0.receipt")).unwrap();
-    mock.inject_once("/current", Fault::Answer(200, current.to_string().into()));
     mock.inject_once("GET /1/updates/", Fault::Answer(200, expected.to_bytes()));
-
     let device = Arc::new(DeviceFile::open(resolve("devices/0.json")).unwrap());
+    let client = mock.build_new_client().with_device(device.clone());
+    let receipt = client
+        .fetch_receipt(RoundNumber::FIRST, device.device().id())
+        .await;
+    assert_eq!(receipt.unwrap(), Some(expected));
+    let mut attempt = device.load_history().unwrap().attempts()[0];
+    assert_update_is_used(&device, &update);
+
+    // Only a task with the test's keys has a genesis, and so an open round.
+    let mock = Mock::with_fixture(Fixture::with_parameters(|parameters| {
+        (parameters.dimension, parameters.first_round) = (4, RoundNumber(3));
+    }));
+    let (device, round) = (
+        mock.build_device(),
+        mock.fixture.derive_round(RoundNumber::FIRST),
+    );
+    let entry = mock.fixture.sign_cheap_entry(&round, 0);
+    (attempt.task_digest, attempt.entry_digest) = (round.task().digest(), entry.digest());
+    attempt.update_hash = hash_update(device.device().signing_key(), &update);
+    device.record_attempt(attempt).unwrap();
+    (mock.state.lock().members).insert((round.number(), entry.device_id()), entry);
     let result = mock
-        .build_client(1)
+        .build_new_client()
         .submit(device, update, &SubmitOptions::default())
         .await;
     let Err(ClientError::UpdateReused { receipt, .. }) = result else {
         panic!("{result:?}");
     };
-    assert_eq!(receipt, Some(Box::new(expected)));
+    assert_eq!(
+        receipt,
+        Some(Box::new(mock.fixture.sign_receipt(round.number(), &entry)))
+    );
 }
 
 #[test]
-fn a_ticket_of_either_version_is_read() {
-    let fixture = Fixture::new(1);
-    let round = RoundNumber(2);
-    let entry = fixture.sign_cheap_entry(&fixture.derive_round(round), 0);
-    let mut expected = UploadTicket {
+fn a_ticket_of_every_version_is_read() {
+    let (round, model_digest) = (RoundNumber(2), ModelDigest([1; 32]));
+    let sign_entry = |fixture: Fixture| fixture.sign_cheap_entry(&fixture.derive_round(round), 0);
+    let old_entry = || legacy::Entry(sign_entry(Fixture::with_legacy_parameters(|_| {})));
+    let current = UploadTicket {
         round,
-        entry,
-        model_digest: ModelDigest::NONE,
+        entry: sign_entry(Fixture::new(1)),
+        model_digest,
+        upload_size: 7,
     };
-    let version_1 = borsh::to_vec(&(b"1SUT\x01", round, entry)).unwrap();
-    assert_eq!(UploadTicket::from_bytes(&version_1), Ok(expected));
-    expected.model_digest = ModelDigest([1; 32]);
-    assert_eq!(UploadTicket::from_bytes(&expected.to_bytes()), Ok(expected));
+    for (bytes, expected) in [
+        (
+            borsh::to_vec(&(b"1SUT\x01", round, old_entry())).unwrap(),
+            UploadTicket::from_legacy_entry(round, old_entry(), ModelDigest::NONE),
+        ),
+        (
+            borsh::to_vec(&(b"1SUT\x02", round, old_entry(), model_digest)).unwrap(),
+            UploadTicket::from_legacy_entry(round, old_entry(), model_digest),
+        ),
+        (current.to_bytes(), current),
+    ] {
+        assert_eq!(UploadTicket::from_bytes(&bytes), Ok(expected));
+        assert_eq!(UploadTicket::from_bytes(&expected.to_bytes()), Ok(expected));
+    }
 }

@@ -24,7 +24,7 @@ pub async fn submit_value(
     client.submit(device.clone(), vec![value], &options).await
 }
 
-fn create_device_file(mock: &Mock, directory: &TempDir) -> Arc<DeviceFile> {
+pub fn create_device_file(mock: &Mock, directory: &TempDir) -> Arc<DeviceFile> {
     let path = directory.path().join("device.json");
     Arc::new(DeviceFile::create(path, &mock.fixture.derive_device(0)).unwrap())
 }
@@ -95,8 +95,9 @@ fn an_update_is_tied_to_one_descriptor() {
         mock.fixture.derive_round(RoundNumber::FIRST),
     );
     let mut descriptor = *round.descriptor();
-    descriptor.round_public_key = mock.fixture.derive_round_key(RoundNumber(9)).public_key();
-    let other_round = Round::from_trusted_descriptor(round.task().clone(), descriptor);
+    descriptor.selection_seed[0] ^= 1;
+    let other_round = Round::from_trusted_descriptor(round.task().clone(), descriptor)
+        .with_round_keys(round.round_keys().into());
     prepare_upload(&*device, &round, &[1]).unwrap();
     assert!(matches!(
         prepare_upload(&*device, &other_round, &[1]),
@@ -105,7 +106,7 @@ fn an_update_is_tied_to_one_descriptor() {
     prepare_upload(&*device, &round, &[1]).unwrap();
 }
 
-fn expect_rollback<T>(result: Result<T, ClientError>) -> RollbackError {
+pub fn expect_rollback<T>(result: Result<T, ClientError>) -> RollbackError {
     match result.map(drop) {
         Err(ClientError::Rollback(error)) => error,
         result => panic!("expected a rollback, got {result:?}"),
@@ -374,7 +375,7 @@ async fn a_recovery_hides_no_second_outcome_of_the_witnessed_round() {
     fork.state.lock().ratchet_id = 1;
     assert_ne!(fork.abort_round(), outcome);
 
-    let recovered = fork.recover(1, 1_000_001);
+    let recovered = fork.recover(1, 1);
     submit_value(&recovered, &device, 1).await.unwrap();
     let error = fetch_outcome(&recovered).await.unwrap_err();
     assert!(error.to_string().contains("contradicts"), "{error}");

@@ -132,6 +132,11 @@ impl Mock {
             .sum()
     }
 
+    /// Sums the body bytes of all replies.
+    pub fn count_served_bytes(&self) -> usize {
+        self.served_bytes.load(Ordering::Relaxed)
+    }
+
     fn take_fault(&self, line: &str) -> Option<Fault> {
         let mut rules = self.rules.lock();
         let rule = rules
@@ -220,6 +225,7 @@ impl Transport for Mock {
             }
             _ => {}
         }
+        self.served_bytes.fetch_add(body.len(), Ordering::Relaxed);
         Ok(response
             .body(stream::iter([Ok(body.into())]).chain(tail).boxed())
             .unwrap())

@@ -5,10 +5,11 @@ mod rounds;
 mod service;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use onesum_client::{Client, ClientOptions, MemoryDevice};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{EpochChain, RoundNumber, Trust};
+use onesum_protocol::{Certificate, EpochChain, Outcome, Trust};
 use parking_lot::Mutex;
 use url::Url;
 
@@ -23,6 +24,9 @@ pub struct Mock {
     pub state: Mutex<State>,
     rules: Mutex<Vec<Rule>>,
     log: Mutex<Vec<LoggedRequest>>,
+    served_bytes: AtomicUsize,
+    /// Those from before the last link, whose keys `fixture` may lack.
+    earlier_certificates: Vec<Certificate<Outcome>>,
 }
 
 impl Mock {
@@ -31,19 +35,32 @@ impl Mock {
     }
 
     pub fn with_fixture(fixture: Fixture) -> Arc<Self> {
-        let epoch = fixture.trust.task.epoch();
-        let first_round = epoch.map_or(RoundNumber::FIRST, |epoch| epoch.parameters.first_round);
+        let first_round = fixture.trust.task.parameters().first_round;
         Arc::new(Self {
             fixture,
             state: Mutex::new(State::new(first_round)),
             rules: Mutex::default(),
             log: Mutex::default(),
+            served_bytes: AtomicUsize::default(),
+            earlier_certificates: Vec::new(),
         })
     }
 
-    /// Creates a client of the first `node_count` aggregators, which starts at node 0 and epoch 0.
+    /// Creates a client of the first `node_count` aggregators, which starts at node 0 and knows the genesis.
     pub fn build_client(self: &Arc<Self>, node_count: usize) -> Client {
         self.build_client_with_caches(node_count, Vec::new())
+    }
+
+    /// Creates a client of one aggregator that has only the trust file.
+    pub fn build_new_client(self: &Arc<Self>) -> Client {
+        let urls = vec!["http://node0.invalid".parse().unwrap()];
+        Client::with_transport(
+            self.get_trust_file(),
+            urls,
+            self.clone(),
+            ClientOptions::default(),
+        )
+        .unwrap()
     }
 
     /// Creates a client of all aggregators, with `node9` as its download URL.
@@ -63,11 +80,12 @@ impl Mock {
             download_urls,
             ..ClientOptions::default()
         };
-        Client::with_transport(self.get_trust_file(), urls.collect(), self.clone(), options)
-            .unwrap()
+        let genesis = self.fixture.trust.task.links()[..1].into();
+        let trust = (self.fixture.trust).with_epochs(&EpochChain::from_links(genesis));
+        Client::with_transport(trust.unwrap(), urls.collect(), self.clone(), options).unwrap()
     }
 
-    /// Returns the trust of epoch 0.
+    /// Returns the trust without any link.
     pub fn get_trust_file(&self) -> Trust {
         (self.fixture.trust.with_epochs(&EpochChain::default())).unwrap()
     }

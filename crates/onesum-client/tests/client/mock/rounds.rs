@@ -6,7 +6,6 @@ use onesum_client::ResultFiles;
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     Document, Hashable, MIN_MEMBER_COUNT, MemberList, ModelDigest, Outcome, Receipt, RoundNumber,
-    join_result, split_result,
 };
 
 pub const PUBLISHED_DIMENSION: u32 = 40;
@@ -18,7 +17,7 @@ pub struct FinishedRound {
     pub outcome: Outcome,
     pub members: MemberList,
     pub sum: Vec<i64>,
-    pub opening: Vec<u8>,
+    pub result: Vec<u8>,
 }
 
 /// Round 2, published with the fewest members, after an empty round 1.
@@ -53,7 +52,7 @@ pub fn get_published_round() -> &'static FinishedRound {
             previous,
             outcome,
             members,
-            opening: split_result(&result, sum.len()).unwrap().1.to_vec(),
+            result,
             sum,
         }
     });
@@ -61,16 +60,12 @@ pub fn get_published_round() -> &'static FinishedRound {
 }
 
 impl FinishedRound {
-    pub fn encode_result(&self) -> Vec<u8> {
-        join_result(&self.sum, &self.opening)
-    }
-
     pub fn to_files(&self, fixture: &Fixture) -> ResultFiles {
         ResultFiles {
-            epochs: None,
+            epochs: Some(fixture.trust.task.to_chain().to_bytes().into()),
             outcome: fixture.certify(self.outcome).to_bytes().into(),
             previous_outcome: Some(fixture.certify(self.previous).to_bytes().into()),
-            sum: Some(self.encode_result().into()),
+            sum: Some(self.result.clone().into()),
             inclusion_proof: None,
             members: Some(self.members.to_bytes().into()),
         }

@@ -12,9 +12,10 @@ use onesum_protocol::api::{
     CURRENT_ROUND_PATH, CurrentRound, ENTRY_HEADER, EPOCHS_PATH, ErrorCode, MODEL_HEADER,
     OFFSET_HEADER, Problem, WITNESS_PATH, decode_base64, encode_base64,
 };
+use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    DeviceId, Digest, Document, Entry, Hashable, MemberList, ModelAssignment, ModelDigest, Outcome,
-    Round, RoundChallenge, RoundNumber, Signed, Witness,
+    Certificate, DeviceId, Digest, Document, Entry, Hashable, MemberList, ModelAssignment,
+    ModelDigest, Outcome, Round, RoundNumber, Signed, UploadPrefix, Witness,
 };
 use tokio::time::Instant;
 
@@ -83,7 +84,7 @@ impl Mock {
     pub fn abort_round(&self) -> Outcome {
         let (number, _) = self.state.lock().locate_open_round();
         let previous_digest = match self.fixture.trust.task.epoch() {
-            Some(epoch) if epoch.parameters.first_round == number => epoch.digest(),
+            Some(epoch) if epoch.first_round == number => epoch.get_previous_digest(),
             _ => (self.find_last_outcome().as_ref()).map_or_else(Digest::default, Outcome::digest),
         };
         let (round, mut members) = (self.derive_round(number), MemberList::default());
@@ -100,13 +101,37 @@ impl Mock {
 
     /// Returns the service after a recovery whose gap follows the outcome of `last_round`. It keeps
     /// every result.
-    pub fn recover(&self, last_round: u64, first_round: u64) -> Arc<Self> {
+    pub fn recover(&self, last_round: u64, recovery_count: u32) -> Arc<Self> {
+        self.append_link(last_round, |last| {
+            self.fixture.recover(last, recovery_count)
+        })
+    }
+
+    /// Returns the service after the link that `append` creates after the outcome of `last_round`.
+    pub fn append_link(
+        &self,
+        last_round: u64,
+        append: impl FnOnce(Option<&Outcome>) -> Fixture,
+    ) -> Arc<Self> {
         let results = self.state.lock().results.clone();
-        let last_outcome = results.get(&RoundNumber(last_round)).map(|(last, ..)| last);
-        let recovered =
-            Self::with_fixture((self.fixture).recover(last_outcome, RoundNumber(first_round)));
-        recovered.state.lock().results = results;
-        recovered
+        let mut next = Self::with_fixture(append(
+            results.get(&RoundNumber(last_round)).map(|(last, ..)| last),
+        ));
+        let certify = |&(outcome, ..): &(Outcome, _, _)| self.certify_outcome(outcome);
+        Arc::get_mut(&mut next).unwrap().earlier_certificates =
+            results.values().map(certify).collect();
+        let mut state = next.state.lock();
+        (state.first_round, state.results) =
+            (state.first_round.max(RoundNumber(last_round + 1)), results);
+        drop(state);
+        next
+    }
+
+    fn certify_outcome(&self, outcome: Outcome) -> Certificate<Outcome> {
+        let earlier = (self.earlier_certificates.iter()).find(|one| one.statement == outcome);
+        earlier
+            .cloned()
+            .unwrap_or_else(|| self.fixture.certify(outcome))
     }
 
     fn find_last_outcome(&self) -> Option<Outcome> {
@@ -123,13 +148,12 @@ impl Mock {
     /// Serves the aborted round 1 and the published round 2.
     pub fn publish_results(&self) {
         let round = get_published_round().clone();
-        let result = round.encode_result();
         self.state.lock().results.extend([
             (
                 RoundNumber(1),
                 (round.previous, MemberList::default(), Vec::new()),
             ),
-            (RoundNumber(2), (round.outcome, round.members, result)),
+            (RoundNumber(2), (round.outcome, round.members, round.result)),
         ]);
     }
 
@@ -187,10 +211,7 @@ impl Mock {
                     .unwrap()
                     .parse()
                     .unwrap();
-                assert_eq!(
-                    offset + length,
-                    self.fixture.trust.task.layout().upload_size()
-                );
+                assert_eq!(offset + length, self.derive_round(round).upload_size());
                 self.receive_update(node, round, entry.unwrap(), offset, body.unwrap())
                     .await
             }
@@ -204,9 +225,11 @@ impl Mock {
 
     fn derive_round(&self, round: RoundNumber) -> Round {
         let model = self.state.lock().models.get(&round).copied();
-        let mut descriptor = *self.fixture.derive_round(round).descriptor();
+        let original = self.fixture.derive_round(round);
+        let mut descriptor = *original.descriptor();
         descriptor.selection_seed[0] ^= self.state.lock().ratchet_id;
         Round::from_trusted_descriptor(self.fixture.trust.task.clone(), descriptor)
+            .with_round_keys(original.round_keys().into())
             .with_model(model.unwrap_or_default())
     }
 
@@ -242,7 +265,7 @@ impl Mock {
             model_digest: self.derive_round(round).model_digest(),
             receipt_key: self.fixture.receipt_key.public_key(),
             last_outcome: (self.find_last_outcome())
-                .map(|outcome| encode_base64(&self.fixture.certify(outcome))),
+                .map(|outcome| encode_base64(&self.certify_outcome(outcome))),
         };
         serde_json::to_vec(&current).unwrap()
     }
@@ -255,9 +278,10 @@ impl Mock {
         offset: usize,
         mut body: BodyStream,
     ) -> Result<Reply, Problem> {
-        let valid_entry = self.derive_round(round).validate_entry(&entry)?;
+        let parameters = self.derive_round(round);
+        parameters.validate_entry(&entry)?;
         if self.find_member(round, entry.device_id())?.is_none() {
-            let key = (node, entry.body_digest);
+            let key = (node, entry.header_digest);
             if self.state.lock().prefixes.entry(key).or_default().len() < offset {
                 return Err(self.report_prefix(ErrorCode::WrongOffset, node, Some(entry)));
             }
@@ -275,15 +299,17 @@ impl Mock {
                     .unwrap()
                     .extend(chunk);
             }
-            if self.state.lock().prefixes[&key].len()
-                < self.fixture.trust.task.layout().upload_size()
-            {
+            if self.state.lock().prefixes[&key].len() < parameters.upload_size() {
                 return Err(self.report_prefix(ErrorCode::IncompleteBody, node, Some(entry)));
             }
-            let challenge = RoundChallenge::new(&self.derive_round(round), &[0; 32]);
-            let mut validator = challenge.create_validator(&valid_entry);
-            validator.update(&self.state.lock().prefixes.remove(&key).unwrap());
-            if validator.finalize().is_err() {
+            let upload = self.state.lock().prefixes.remove(&key).unwrap();
+            let (prefix, body) = upload.split_at(parameters.body_offset());
+            let is_valid = UploadPrefix::parse(&parameters, &entry, prefix).is_ok_and(|prefix| {
+                let mut validator = prefix.create_validator();
+                validator.update(body);
+                validator.finalize().is_ok()
+            });
+            if !is_valid {
                 return Err(reject(ErrorCode::WrongDigest));
             }
         }
@@ -314,7 +340,7 @@ impl Mock {
 
     fn report_prefix(&self, code: ErrorCode, node: usize, entry: Option<Entry>) -> Problem {
         let state = self.state.lock();
-        let prefix = entry.and_then(|entry| state.prefixes.get(&(node, entry.body_digest)));
+        let prefix = entry.and_then(|entry| state.prefixes.get(&(node, entry.header_digest)));
         reject(code).with_received_bytes(prefix.map_or(0, Vec::len) as u64)
     }
 
@@ -330,7 +356,7 @@ impl Mock {
             .get(&round)
             .ok_or_else(|| reject(ErrorCode::OutcomePending))?;
         let file = match resource {
-            ["outcome"] => self.fixture.certify(*outcome).to_bytes(),
+            ["outcome"] => self.certify_outcome(*outcome).to_bytes(),
             ["sum"] => result.clone(),
             ["members"] => members.to_bytes(),
             ["members", device_id] => {
@@ -341,14 +367,17 @@ impl Mock {
             }
             _ => return Err(reject(ErrorCode::NotFound)),
         };
+        let bounds = range.map(|range| {
+            range
+                .strip_prefix("bytes=")
+                .unwrap()
+                .split_once('-')
+                .unwrap()
+        });
         Ok(
-            match range.map(|range| {
-                range
-                    .trim_matches(|c: char| !c.is_ascii_digit())
-                    .parse::<usize>()
-                    .unwrap()
-            }) {
-                Some(start) if start < file.len() => (206, file[start..].to_vec()),
+            match bounds.map(|(first, last)| (first.parse().unwrap(), last.parse::<usize>())) {
+                Some((first, Ok(last))) => (206, file[first..=last].to_vec()),
+                Some((first, Err(_))) if first < file.len() => (206, file[first..].to_vec()),
                 _ => (200, file),
             },
         )
