@@ -94,7 +94,7 @@ const ALTERATIONS: [Alteration; 8] = [
     ),
     (
         |round| round.outcome.descriptor.round = RoundNumber(3),
-        "round 3",
+        "expected round 2",
     ),
 ];
 

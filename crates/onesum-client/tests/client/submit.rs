@@ -383,8 +383,9 @@ async fn clipping_is_reported_on_the_first_attempt_and_on_a_repeated_one() {
 async fn the_time_estimate_covers_the_proof_of_a_full_size_update() {
     let mock = Mock::new(2_000_000);
     let uplink = SubmitOptions::default().uplink_bytes_per_second;
-    // One second, and 14.3 MB at 5 MB/s to prepare and at 1.25 MB/s to send.
-    for (remaining_ms, expected) in [(15_400, true), (15_200, false)] {
+    // One second, and the upload at 5 MB/s to prepare it and at 1.25 MB/s to send it.
+    let estimate_ms = 1_000 + mock.fixture.trust.task.compute_upload_size(4) as u64 / 1_000;
+    for (remaining_ms, expected) in [(estimate_ms + 100, true), (estimate_ms - 100, false)] {
         mock.set_remaining_time(Duration::from_millis(remaining_ms));
         let open = mock.build_client(1).fetch_open_round().await.unwrap();
         assert_eq!(open.has_time_for_upload(uplink), expected);
