@@ -28,9 +28,8 @@ const MAX_REVOKED_COUNT: u64 = 4 << 20;
 const MIN_LOADED_OLD_FILES: u64 = 2;
 /// What the blob store lets unfinished writes to one slow store hold.
 const BACKGROUND_WRITE_BYTES: u64 = 64 * MIB;
-/// The requests of the batches that are with the replicas, one commit's batch file, the batches that
-/// the feeder caches, and the sums that the replicas release.
-const BATCH_BYTES: u64 = 64 * MIB;
+/// The batches that the feeder caches, one commit's batch file, and the requests of four full batches.
+const BATCH_BYTES: u64 = 32 * MIB;
 /// A member's Merkle nodes and index entry in a decoded list.
 const MEMBER_INDEX_BYTES: u64 = 112;
 
@@ -206,7 +205,7 @@ impl TaskSizes {
         // Beside the spares: two checkpoints, the working sum, and the adder's buffer.
         let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
         let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
-        // The checkpoints are freed before the sum is unmasked and encoded.
+        // The checkpoints are freed before the replicas' sums arrive, and the sum is unmasked and encoded.
         let finalization = masked_sum
             + encoded_list
             + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
