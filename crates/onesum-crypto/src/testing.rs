@@ -10,7 +10,7 @@ use crate::keystream::Keystream;
 use crate::proof::Proof;
 use crate::prover::{Step, run_prover, write_header};
 use crate::result::encode_result;
-use crate::seeds::select_seeds;
+use crate::seeds::{compute_seed_digests, select_seeds};
 use crate::{
     CertifiedResult, CommittedUpdate, Header, Layout, ResultIndex, RoundParameters, RoundPublicKey,
     SeedError, UploadAttempt, UploadId, compute_envelopes_digest,
@@ -169,6 +169,17 @@ pub fn prepare_upload(attempt: &UploadAttempt, fault: Option<Fault>, body: &mut 
         _ => (),
     }
     proof
+}
+
+/// Returns a header with the attempt's seed digests, and zero for those of its body and commitments.
+/// It suffices for a replica to open and sum the seeds, and takes microseconds in every layout.
+pub fn build_seed_header(attempt: &UploadAttempt) -> Header {
+    Header {
+        id: attempt.id,
+        seed_digests: compute_seed_digests(&attempt.id, &attempt.seeds),
+        body_digest: [0; 32],
+        commitments_digest: [0; 32],
+    }
 }
 
 /// Writes the body of [`prepare_upload`], and returns its header and its encoded row commitments.

@@ -219,17 +219,19 @@ fn read_unix_seconds() -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     #[test]
     fn only_a_transferable_permit_is_valid_in_a_copy_and_only_until_it_expires() {
         let directory = tempfile::tempdir().unwrap();
+        let genesis = onesum_protocol::testing::Fixture::new(1).trust.task.links()[0]
+            .link
+            .proposal
+            .clone();
         let secret_path = directory.path().join("original");
         let copy = PermitFile::new(&directory.path().join("copy"));
         for scope in [PermitScope::Directory, PermitScope::Transferable] {
-            let path = grant_permit(&secret_path, Digest::default(), scope).unwrap();
+            let path = grant_permit(&secret_path, &genesis, scope).unwrap();
             assert!(
                 PermitFile::new(&secret_path)
                     .read_permit()
@@ -245,5 +247,30 @@ mod tests {
         permit.expiry_unix_seconds = Some(read_unix_seconds() - 1);
         fs::write(&copy.path, permit.to_bytes()).unwrap();
         assert!(!copy.read_permit().unwrap().unwrap().1);
+    }
+
+    #[test]
+    fn only_an_unused_genesis_can_be_replaced_and_a_roster_change_has_no_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let secret_path = directory.path().join("secret");
+        let grant = |proposal| grant_permit(&secret_path, proposal, PermitScope::Directory);
+        let [first, second] = [1, 2].map(|dimension| {
+            let fixture = onesum_protocol::testing::Fixture::new(dimension);
+            fixture.trust.task.links()[0].link.proposal.clone()
+        });
+        let change = LinkProposal {
+            kind: LinkKind::RosterChange,
+            ..first.clone()
+        };
+        grant(&first).unwrap();
+        fs::remove_file(grant(&second).unwrap()).unwrap();
+        for _ in 0..2 {
+            let result = grant(&second);
+            assert!(matches!(
+                result,
+                Err(LauncherError::RecoveryCountPermitted { recovery_count: 0 })
+            ));
+            grant(&change).unwrap();
+        }
     }
 }

@@ -3,10 +3,10 @@
 mod common;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use common::Cluster;
+use common::{Cluster, derive_root_secret, read_platform_secret};
 use onesum_enclave::Secret;
 use procfs::process::{MMPermissions, Process};
 
@@ -15,9 +15,8 @@ async fn launcher_keeps_no_copy_of_the_platform_secret_or_its_keys() {
     // It cannot be opened once the launcher has made the process non-dumpable.
     let memory = File::open("/proc/self/mem").unwrap();
     let mut cluster = Cluster::install(1_000);
-    let document = fs::read(&cluster.configs[0].platform_secret).unwrap();
-    let platform_secret = Secret::from_bytes(*document.last_chunk().unwrap());
-    let root_secret = platform_secret.derive_secret("onesum v1 enclave root secret", &[]);
+    let platform_secret = read_platform_secret(&cluster.configs[0]);
+    let root_secret = derive_root_secret(&cluster.configs[0]);
     let secrets = [
         (
             "platform key",
@@ -33,11 +32,8 @@ async fn launcher_keeps_no_copy_of_the_platform_secret_or_its_keys() {
     let own_copies = find_copies(&memory, &secrets);
     assert!(own_copies.len() >= secrets.len());
 
-    for index in 0..4 {
-        cluster.start_replica(index).await;
-    }
-    cluster.generate_ratchet().await;
-    cluster.wait_until_ready().await;
+    cluster.start_replicas().await;
+    cluster.complete_link(&cluster.sign_genesis()).await;
     assert_eq!(
         &find_copies(&memory, &secrets) - &own_copies,
         BTreeSet::new()

@@ -6,12 +6,13 @@ use std::fs;
 use std::process::Command;
 
 use common::{Cluster, build_call, encode_status_request, send_call};
-use onesum_enclave::message::Reply;
+use onesum_enclave::message::{Reply, Role};
 use onesum_launcher::{
-    PermitScope, STATE_FILE_NAME, StateFile, get_memory_directory, grant_permit,
+    LauncherError, PermitScope, STATE_FILE_NAME, StateFile, StateSummary, get_memory_directory,
+    grant_permit, inspect_state, read_permitted_count,
 };
-use onesum_protocol::{Digest, MAX_EPOCH_COUNT, REPLICA_COUNT, RoundNumber};
-use onesum_quorum::ReplicaError;
+use onesum_log::RecoveryBase;
+use onesum_protocol::RoundNumber;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 
@@ -83,7 +84,7 @@ async fn state_from_before_an_upgrade_is_unconfirmed_after_a_reboot() {
     const STATE_VERSION_BYTES: usize = 45;
     let mut cluster = Cluster::start(1_000).await;
     cluster.wait_until_ready().await;
-    stop_replicas(&mut cluster).await;
+    cluster.stop_replicas().await;
     for (config, platform_key) in cluster
         .configs
         .iter()
@@ -96,84 +97,105 @@ async fn state_from_before_an_upgrade_is_unconfirmed_after_a_reboot() {
             .unwrap();
         fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
     }
-    start_replicas(&mut cluster).await;
+    cluster.start_replicas().await;
     cluster.wait_until_ready().await;
     let state = cluster.connect().fetch_replica_state(0).await.unwrap();
     assert!(state.unconfirmed_start.is_some());
 }
 
 /// A deployment that is created twice from one image must not repeat a round's key. The second
-/// generates no ratchet at all while a host remembers the first.
+/// signs no genesis at all while a host remembers the first.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_starts_from_one_installation_share_no_round_key() {
     let mut cluster = Cluster::install(1_000);
-    let task_digest = cluster.fixture.trust.task.digest();
-    let permits = cluster.configs.each_ref().map(|config| {
-        let path = grant_permit(
-            &config.platform_secret,
-            task_digest,
-            PermitScope::Transferable,
-        )
-        .unwrap();
-        (fs::read(&path).unwrap(), path)
-    });
-    start_replicas(&mut cluster).await;
-    cluster.generate_ratchet().await;
-    let first_key = cluster.fetch_round(1).await.descriptor().round_public_key;
-    stop_replicas(&mut cluster).await;
+    let (genesis, file_trust) = (cluster.sign_genesis(), cluster.fixture.trust.clone());
+    let paths = cluster.permit_link(&genesis, PermitScope::Transferable);
+    let permits = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    cluster.start_replicas().await;
+    cluster.complete_link(&genesis).await;
+    let first_round = cluster.fetch_round(1).await;
+    cluster.stop_replicas().await;
     fs::remove_dir_all(cluster.directory.path().join("state")).unwrap();
-    for (contents, path) in permits {
+    for (path, contents) in paths.iter().zip(permits) {
         fs::write(path, contents).unwrap();
     }
-    start_replicas(&mut cluster).await;
-    cluster.connect().generate_ratchet().await.unwrap_err();
+    cluster.fixture.trust = file_trust;
+    cluster.start_replicas().await;
+    let error = cluster.connect().complete_link(&genesis).await.unwrap_err();
+    assert!(error.to_string().contains("permit"), "{error}");
 
-    stop_replicas(&mut cluster).await;
+    cluster.stop_replicas().await;
     for platform_key in &cluster.fixture.trust.platform_keys {
         fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
     }
-    start_replicas(&mut cluster).await;
-    cluster.generate_ratchet().await;
-    assert_ne!(
-        cluster.fetch_round(1).await.descriptor().round_public_key,
-        first_key
-    );
+    cluster.start_replicas().await;
+    cluster.complete_link(&genesis).await;
+    let second_round = cluster.fetch_round(1).await;
+    assert_ne!(second_round.descriptor(), first_round.descriptor());
+    assert!((second_round.round_keys().iter()).all(|key| !first_round.round_keys().contains(key)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn copied_deployment_generates_a_ratchet_only_in_a_later_epoch() {
+async fn copied_deployment_runs_only_after_a_permitted_recovery() {
     let mut cluster = Cluster::start(1_000).await;
-    cluster.wait_until_ready().await;
-    stop_replicas(&mut cluster).await;
+    cluster.stop_replicas().await;
     run_shell(&cluster, "cp -a 0 copy && rm -r 0 1 2 3 && mv copy 0");
-    start_replicas(&mut cluster).await;
-    let error = cluster.connect().generate_ratchet().await.unwrap_err();
-    assert!(
-        error
-            .to_string()
-            .contains("replica 0: the replica has no state"),
-        "{error}"
+    let config = cluster.configs[0].clone();
+    let summary = inspect_state(
+        &cluster.fixture.trust,
+        &config.platform_secret,
+        &config.state_directory,
     );
+    let Some(StateSummary::Certified(certified)) = summary else {
+        panic!("expected a certified state, got {summary:?}");
+    };
+    cluster.start_replicas().await;
+    assert!((cluster.connect().probe_replicas().await.iter()).all(Result::is_err));
 
-    // The longest chain must fit in a request, a state file and the provision.
-    for epoch_number in 1..=MAX_EPOCH_COUNT as u64 {
-        cluster.fixture = cluster
-            .fixture
-            .recover(None, RoundNumber(10 * epoch_number));
-    }
-    let error = cluster.connect().generate_ratchet().await.unwrap_err();
-    assert!(error.to_string().contains("onesum permit FILE"), "{error}");
-    // The launchers are running.
-    let task_digest = cluster.fixture.trust.task.digest();
-    for config in &cluster.configs {
-        grant_permit(&config.platform_secret, task_digest, PermitScope::Directory).unwrap();
-    }
-    cluster.generate_ratchet().await;
-    cluster.wait_until_ready().await;
+    let [recovery, other] = [1, 2].map(|nonce_byte| {
+        let base = RecoveryBase::State {
+            certified: certified.clone(),
+            absent_indexes: Vec::new(),
+            nonce: [nonce_byte; 32],
+        };
+        cluster.sign_recovery(base, 1)
+    });
+    let error = cluster
+        .connect()
+        .complete_link(&recovery)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("permit"), "{error}");
+    // The launchers are running. An unused permit can be renewed, but its count stays with it.
+    let assert_refused = |request: &onesum_quorum::LinkRequest| {
+        let result = grant_permit(
+            &config.platform_secret,
+            &request.to_proposal(),
+            PermitScope::Directory,
+        );
+        assert!(
+            matches!(
+                result,
+                Err(LauncherError::RecoveryCountPermitted { recovery_count: 1 })
+            ),
+            "{result:?}"
+        );
+    };
+    cluster.permit_link(&recovery, PermitScope::Directory);
+    assert_refused(&other);
+    cluster.permit_link(&recovery, PermitScope::Directory);
+    cluster.complete_link(&recovery).await;
+
     // The permits are used up, and the replica that has lost its disk needs none.
-    stop_replicas(&mut cluster).await;
+    cluster.stop_replicas().await;
     run_shell(&cluster, "rm -r 0 && ! ls ../secrets/*.permit");
-    start_replicas(&mut cluster).await;
+    assert_refused(&recovery);
+    assert_refused(&cluster.sign_genesis());
+    assert_eq!(
+        read_permitted_count(&config.platform_secret).unwrap(),
+        Some(1)
+    );
+    cluster.start_replicas().await;
     cluster.wait_until_ready().await;
 }
 
@@ -192,17 +214,13 @@ async fn original_still_votes_after_its_copy_failed_with_another_replica_lost() 
     cluster.configs[0].platform_secret.set_file_name("copy");
     cluster.start_replica(0).await;
     let quorum = cluster.connect();
-    wait_until_async("the copy has caught up", async || {
-        quorum.probe_replicas().await[0] == Err(ReplicaError::NotAdmitted)
-    })
-    .await;
+    // Two members cannot decide its join.
+    assert!(quorum.probe_replicas().await[0].is_err());
 
     cluster.stop_replica(0).await;
     cluster.configs[0] = original;
     cluster.start_replica(0).await;
-    let round = cluster.fetch_round(1).await;
-    let outcome =
-        (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
+    let outcome = cluster.build_abort().await;
     cluster.connect().decide_outcome(&outcome).await.unwrap();
 }
 
@@ -219,16 +237,14 @@ async fn check_restore(backup_command: &str, restore_command: &str) {
     assert_eq!(read_next_round(&mut cluster).await, None);
     assert_eq!(fs::read(&state_path).unwrap(), restored_bytes);
 
-    start_replicas(&mut cluster).await;
+    cluster.start_replicas().await;
     cluster.wait_until_ready().await;
-    stop_replicas(&mut cluster).await;
+    cluster.stop_replicas().await;
     assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
 }
 
 async fn abort_round_and_stop(cluster: &mut Cluster) {
-    let round = cluster.fetch_round(1).await;
-    let outcome =
-        (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
+    let outcome = cluster.build_abort().await;
     let quorum = cluster.connect();
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
@@ -236,22 +252,10 @@ async fn abort_round_and_stop(cluster: &mut Cluster) {
         matches!(&quorum.probe_replicas().await[0], Ok(state) if state.next_round == RoundNumber(2))
     })
     .await;
-    stop_replicas(cluster).await;
+    cluster.stop_replicas().await;
 }
 
-async fn start_replicas(cluster: &mut Cluster) {
-    for index in 0..REPLICA_COUNT {
-        cluster.start_replica(index).await;
-    }
-}
-
-async fn stop_replicas(cluster: &mut Cluster) {
-    for index in 0..REPLICA_COUNT {
-        cluster.stop_replica(index).await;
-    }
-}
-
-/// Runs replica 0 without peers. Returns `None` if it is empty.
+/// Runs replica 0 without peers. Returns `None` unless it is a member.
 async fn read_next_round(cluster: &mut Cluster) -> Option<RoundNumber> {
     cluster.start_replica(0).await;
     let client = build_client(Some(&cluster.client_tls)).unwrap();
@@ -260,7 +264,13 @@ async fn read_next_round(cluster: &mut Cluster) -> Option<RoundNumber> {
         panic!("expected a status");
     };
     cluster.stop_replica(0).await;
-    reply.status.map(|status| status.statement.next_round())
+    let status = reply.status.statement;
+    assert_eq!(status.tasks.is_empty(), status.role == Role::Outsider);
+    status
+        .tasks
+        .into_values()
+        .next()
+        .map(|task| task.next_round)
 }
 
 /// Runs `command` in the parent of the state directories, which are named by replica index.

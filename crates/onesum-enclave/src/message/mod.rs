@@ -7,10 +7,12 @@ mod status;
 mod watermark;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_crypto::RowSums;
 use onesum_log::RecoveryBase;
 use onesum_protocol::{
-    BatchReply, BatchView, Descriptor, Digest, Document, MemberSet, MemberView, ModelDigest,
-    PublicKey, Release, ReleasedKey, RoundKey, RoundNumber, Signed, TaskId, UploadView, Vote,
+    BatchReply, BatchView, Descriptor, Digest, Document, MAX_BATCH_SIZE, MemberSet, MemberView,
+    ModelDigest, PublicKey, Release, ReleasedKey, Round, RoundKey, RoundNumber, Signed, TaskId,
+    UploadView, Vote,
 };
 
 pub use refusal::Refusal;
@@ -31,7 +33,7 @@ pub const MAX_APPEND_COUNT: usize = 256;
 /// The most batches in one [`Request::AppendEntries`].
 pub const MAX_APPEND_BATCH_COUNT: usize = 64;
 
-/// The longest encoded [`Call`]: a full [`Request::SignBatch`] fits.
+/// The longest encoded [`Call`]. At 2,000,000 values, a [`Request::SignBatch`] of 32 uploads fits.
 pub const MAX_REQUEST_BYTES: usize = 5 << 20;
 
 /// The longest encoded [`Call`] that is not a [`CallKind::Job`]. A decoded state can be many times larger.
@@ -39,6 +41,22 @@ pub const MAX_ORDERED_REQUEST_BYTES: usize = 256 << 10;
 
 /// The longest encoded [`Reply`]: a [`Reply::Key`] fits.
 pub const MAX_REPLY_BYTES: usize = 3 << 20;
+
+/// More than the encoding of a member without its proof, or of a batch without its members and rows.
+const MAX_ITEM_BYTES: usize = 4 << 10;
+
+/// Counts the uploads of `round` that fit one [`Request::SignBatch`].
+pub fn count_max_uploads(round: &Round) -> usize {
+    let upload_size = round.to_parameters().proof_size() + MAX_ITEM_BYTES;
+    (MAX_REQUEST_BYTES / upload_size).min(MAX_BATCH_SIZE)
+}
+
+/// Counts the batches of `round` that fit one [`Request::AppendEntries`].
+pub fn count_max_batches(round: &Round) -> usize {
+    let batch_size = RowSums::get_encoded_size(round.task().layout()) + MAX_ITEM_BYTES;
+    ((MAX_REQUEST_BYTES - MAX_APPEND_COUNT * MAX_ITEM_BYTES) / batch_size)
+        .min(MAX_APPEND_BATCH_COUNT)
+}
 
 /// A request, with the deployment and replica for which it is meant. Any other replica refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,7 +121,7 @@ pub enum Request {
         model_digest: ModelDigest,
         /// Whether to verify the proofs and sum the rows, besides checking the entries and seeds.
         verifies_proofs: bool,
-        /// At most [`onesum_protocol::MAX_BATCH_SIZE`] uploads.
+        /// At most [`count_max_uploads`] uploads.
         uploads: Vec<UploadView>,
     },
     /// Extends a round's accumulator if it holds exactly `prefix`. Returns [`Reply::Progress`].

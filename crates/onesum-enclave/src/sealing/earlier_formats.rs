@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 use onesum_protocol::v1::Unversioned;
 use onesum_protocol::{
-    Certificate, Digest, Hashable, Outcome, RoundNumber, Signature, Signed, Vote, legacy,
+    Certificate, Digest, Hashable, Outcome, PublicKey, RoundNumber, Signature, Signed, Vote, legacy,
 };
 
 use crate::message::{LedgerMark, Watermark};
@@ -173,8 +173,16 @@ impl<A> Progress<A> {
 
 type Incarnation = (u64, u64);
 
-/// The task digest, index, incarnation, host id, boot nonce and signature.
-type Registration = (Digest, u8, Incarnation, Digest, Digest, Signature);
+/// The task digest, index, incarnation, host id, boot nonce, signer and signature.
+type Registration = (
+    Digest,
+    u8,
+    Incarnation,
+    Digest,
+    Digest,
+    PublicKey,
+    Signature,
+);
 
 /// The task digest and number, with their votes.
 type Ballot = Option<(Digest, u64, [Vote; 3])>;

@@ -1,6 +1,8 @@
-//! Four launchers with real enclave processes, in a temporary directory and on loopback ports.
+//! Launchers with real enclave processes, in a temporary directory and on loopback ports.
 
 #![allow(dead_code, reason = "the tests and the benchmark use different parts")]
+
+pub mod load;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,14 +10,16 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use onesum_enclave::Secret;
 use onesum_enclave::message::{CALL_PATH, Reply, Request};
 use onesum_launcher::{
     Ceremony, LauncherConfig, LauncherError, PermitScope, grant_permit, measure_binary,
     run_launcher,
 };
+use onesum_log::RecoveryBase;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Document, REPLICA_COUNT, Round, RoundNumber, TaskParameters};
-use onesum_quorum::Quorum;
+use onesum_protocol::{Digest, Document, Round, RoundNumber, TaskParameters};
+use onesum_quorum::{LinkRequest, Quorum};
 use onesum_testing::wait_until_async;
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, ServerConfig, ServerTls};
@@ -33,23 +37,23 @@ type Launcher = (CancellationToken, JoinHandle<Result<(), LauncherError>>);
 
 pub struct Cluster {
     pub fixture: Fixture,
-    pub configs: [LauncherConfig; REPLICA_COUNT],
+    pub configs: Vec<LauncherConfig>,
     pub client_tls: ClientTls,
     pub directory: TempDir,
-    launchers: [Option<Launcher>; REPLICA_COUNT],
+    launchers: Vec<Option<Launcher>>,
 }
 
 impl Cluster {
     /// Runs the key ceremony and writes every file, but starts nothing.
     pub fn install(max_clients: u32) -> Self {
-        Self::install_with(|parameters| parameters.max_clients = max_clients)
+        Self::install_with(4, |parameters| parameters.max_clients = max_clients)
     }
 
-    fn install_with(edit: impl FnOnce(&mut TaskParameters)) -> Self {
+    fn install_with(replica_count: usize, edit: impl FnOnce(&mut TaskParameters)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path();
-        let ceremony = Ceremony::generate();
-        let mut fixture = Fixture::with_parameters(|parameters| {
+        let ceremony = Ceremony::generate(replica_count);
+        let mut fixture = Fixture::without_links(replica_count, |parameters| {
             parameters.voting_keys = ceremony.voting_keys();
             edit(parameters);
         });
@@ -65,7 +69,7 @@ impl Cluster {
             private_key: server.private_key,
             client_authority: Some(server.authority),
         };
-        let configs = std::array::from_fn(|index| {
+        let configs = Vec::from_iter((0..replica_count).map(|index| {
             let config = LauncherConfig {
                 trust: root.join("trust.toml"),
                 replica_index: index as u8,
@@ -77,36 +81,50 @@ impl Cluster {
                 server: ServerConfig::new(find_free_address(), Some(server_tls.clone())),
             };
             (ceremony.install_replica(index as u8, &config.platform_secret)).unwrap();
-            let task_digest = fixture.trust.task.digest();
-            grant_permit(&config.platform_secret, task_digest, PermitScope::Directory).unwrap();
+            fixture.voting_keys[index] = derive_root_secret(&config).derive_voting_key();
             config
-        });
+        }));
         let cluster = Self {
             fixture,
             configs,
             client_tls,
             directory,
-            launchers: Default::default(),
+            launchers: (0..replica_count).map(|_| None).collect(),
         };
         cluster.write_trust_file();
+        cluster.permit_link(&cluster.sign_genesis(), PermitScope::Directory);
         cluster
     }
 
     pub async fn start(max_clients: u32) -> Self {
-        Self::start_with(|parameters| parameters.max_clients = max_clients).await
+        Self::start_with(4, |parameters| parameters.max_clients = max_clients).await
     }
 
-    pub async fn start_with(edit: impl FnOnce(&mut TaskParameters)) -> Self {
-        let mut cluster = Self::install_with(edit);
-        for index in 0..REPLICA_COUNT {
-            cluster.start_replica(index).await;
-        }
-        cluster.generate_ratchet().await;
+    pub async fn start_with(replica_count: usize, edit: impl FnOnce(&mut TaskParameters)) -> Self {
+        let mut cluster = Self::install_with(replica_count, edit);
+        cluster.start_replicas().await;
+        cluster.complete_link(&cluster.sign_genesis()).await;
         cluster
     }
 
     pub fn write_trust_file(&self) {
-        fs::write(&self.configs[0].trust, self.fixture.trust.to_toml()).unwrap();
+        fs::write(
+            &self.configs[0].trust,
+            self.fixture.without_genesis().trust.to_toml(),
+        )
+        .unwrap();
+    }
+
+    pub async fn start_replicas(&mut self) {
+        for index in 0..self.configs.len() {
+            self.start_replica(index).await;
+        }
+    }
+
+    pub async fn stop_replicas(&mut self) {
+        for index in 0..self.configs.len() {
+            self.stop_replica(index).await;
+        }
     }
 
     pub async fn start_replica(&mut self, index: usize) {
@@ -149,13 +167,19 @@ impl Cluster {
         text.trim().parse().unwrap()
     }
 
+    pub fn read_process_status(&self, index: usize) -> procfs::process::Status {
+        let process = procfs::process::Process::new(self.read_process_id(index));
+        process.unwrap().status().unwrap()
+    }
+
     pub fn get_process_directory(&self, index: usize) -> PathBuf {
         format!("/proc/{}", self.read_process_id(index)).into()
     }
 
-    pub fn list_urls(&self) -> [Url; REPLICA_COUNT] {
-        (self.configs.each_ref())
+    pub fn list_urls(&self) -> Vec<Url> {
+        (self.configs.iter())
             .map(|config| format!("https://{}", config.server.listen).parse().unwrap())
+            .collect()
     }
 
     pub fn connect(&self) -> Quorum {
@@ -167,12 +191,39 @@ impl Cluster {
         .unwrap()
     }
 
-    pub async fn generate_ratchet(&self) {
+    pub fn sign_genesis(&self) -> LinkRequest {
+        let base = RecoveryBase::for_new_task(&self.fixture.without_genesis().trust);
+        self.sign_recovery(base.unwrap(), 0)
+    }
+
+    pub fn sign_recovery(&self, base: RecoveryBase, recovery_count: u32) -> LinkRequest {
+        let [first_key, second_key, _] = &self.fixture.owner_keys;
+        LinkRequest::sign_recovery(base, recovery_count, [(0, first_key), (1, second_key)])
+    }
+
+    /// Returns the path of each permit.
+    pub fn permit_link(&self, request: &LinkRequest, scope: PermitScope) -> Vec<PathBuf> {
+        let proposal = request.to_proposal();
+        (self.configs.iter())
+            .map(|config| grant_permit(&config.platform_secret, &proposal, scope).unwrap())
+            .collect()
+    }
+
+    /// Also waits until every replica has caught up.
+    pub async fn complete_link(&mut self, request: &LinkRequest) {
         let quorum = self.connect();
-        wait_until_async("the replicas have a ratchet", async || {
-            quorum.generate_ratchet().await.is_ok()
+        wait_until_async("the link is complete", async || {
+            quorum.complete_link(request).await.is_ok()
         })
         .await;
+        self.fixture.trust = quorum.get_trust();
+        self.wait_until_ready().await;
+    }
+
+    /// Returns the outcome that aborts round 1.
+    pub async fn build_abort(&self) -> onesum_protocol::Outcome {
+        let round = self.fetch_round(1).await;
+        (self.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default())
     }
 
     pub async fn fetch_round(&self, number: u64) -> Round {
@@ -180,7 +231,7 @@ impl Cluster {
         announcement.unwrap().verify(&self.fixture.trust).unwrap()
     }
 
-    /// Waits until all four replicas have caught up.
+    /// Waits until all replicas have caught up.
     pub async fn wait_until_ready(&self) {
         let quorum = self.connect();
         wait_until_async("the replicas are ready", async || {
@@ -191,12 +242,24 @@ impl Cluster {
     }
 }
 
+pub fn read_platform_secret(config: &LauncherConfig) -> Secret {
+    Secret::from_bytes(
+        *fs::read(&config.platform_secret)
+            .unwrap()
+            .last_chunk()
+            .unwrap(),
+    )
+}
+
+pub fn derive_root_secret(config: &LauncherConfig) -> Secret {
+    read_platform_secret(config).derive_secret("onesum v1 enclave root secret", &[])
+}
+
 pub fn encode_status_request(cluster: &Cluster, challenge: u8) -> Vec<u8> {
     let request = Request::GetStatus {
         challenge: Digest([challenge; 32]),
-        recipient: None,
     };
-    request.encode_call(&cluster.fixture.trust.task)
+    request.encode_call(cluster.fixture.trust.task.id().0)
 }
 
 pub fn build_call(cluster: &Cluster, client: &Client, body: &[u8]) -> RequestBuilder {
