@@ -68,3 +68,5 @@ Memcheck, then masked and committed at dimensions 77 and 90,001. The release bui
 AVX2 and portable paths, and a deliberate branch on each output was reported. It gave the same result after the transform was
 restructured and the barrier inlined. Valgrind cannot run AVX-512,
 and NEON was not checked.
+
+The baselines of this entry, and their benchmark, were deleted with upload format 2. Commit 12a38e3d has them.

@@ -1,4 +1,4 @@
-"""Selects layouts as docs/cryptography.md defines, and checks the inequalities that the proofs need.
+"""Selects layouts as spec/stored-format-2.md defines, and checks the inequalities that the proofs need.
 
 Fails if one does not hold, or if test-vectors/layouts.json differs; `--write` regenerates that file.
 """

@@ -1,4 +1,4 @@
-"""The group commitment that both versions use (docs/cryptography.md#commitment)."""
+"""The group commitment that both versions use (spec/stored-format-2.md#commitment)."""
 
 from collections.abc import Sequence
 from functools import cache

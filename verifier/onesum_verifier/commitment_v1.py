@@ -1,4 +1,4 @@
-"""The version 1 commitment to a vector (docs/cryptography-v1.md#commitment)."""
+"""The version 1 commitment to a vector (spec/stored-format-1.md#commitment)."""
 
 import struct
 from collections.abc import Sequence
@@ -17,7 +17,7 @@ _PACKED_BIAS = int.from_bytes(_DIGIT_BIAS.to_bytes(_DIGIT_BYTES, "little") * RIN
 
 @dataclass(frozen=True)
 class Layout:
-    """The task parameters that the commitment depends on (docs/cryptography-v1.md#layout)."""
+    """The task parameters that the commitment depends on (spec/stored-format-1.md#layout)."""
 
     dimension: int
     value_bits: int

@@ -1,4 +1,4 @@
-"""The AES-256-CTR keystream of docs/cryptography.md#notation.
+"""The AES-256-CTR keystream of spec/upload-format-3.md#notation.
 
 All blocks are encrypted together. Plane i holds byte i of every block, so a table lookup is one
 `bytes.translate` and an XOR is one operation on large integers.

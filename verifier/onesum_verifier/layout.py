@@ -1,4 +1,4 @@
-"""The layout rule of docs/cryptography.md#layout. Each field's comment gives its symbol."""
+"""The layout rule of spec/stored-format-2.md#layout. Each field's comment gives its symbol."""
 
 from dataclasses import dataclass
 from functools import cached_property

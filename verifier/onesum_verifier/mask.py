@@ -1,4 +1,4 @@
-"""The mask, and the hash and digest of a masked vector (docs/cryptography.md#mask)."""
+"""The mask, and the hash and digest of a masked vector (spec/stored-format-2.md#mask)."""
 
 import struct
 from collections.abc import Sequence

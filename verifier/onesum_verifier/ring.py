@@ -1,4 +1,4 @@
-"""Polynomial arithmetic modulo one prime of docs/cryptography.md#ring.
+"""Polynomial arithmetic modulo one prime of spec/upload-format-3.md#ring.
 
 Evaluations are in the bit-reversed order in which public polynomials are sampled.
 """

@@ -1,4 +1,4 @@
-"""Checks test-vectors/crypto.json and layouts.json against docs/cryptography.md."""
+"""Checks test-vectors/crypto.json and layouts.json against spec/stored-format-2.md."""
 
 import pytest
 import upload

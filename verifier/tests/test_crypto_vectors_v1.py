@@ -1,4 +1,4 @@
-"""Checks test-vectors/crypto-v1.json against docs/cryptography-v1.md."""
+"""Checks test-vectors/crypto-v1.json against spec/stored-format-1.md."""
 
 import pytest
 from vectors import Case, add_vectors, build_updates, format_layout, get_bytes, read_vectors

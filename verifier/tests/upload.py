@@ -1,4 +1,4 @@
-"""The upload and the validation reply of docs/cryptography.md. Not safe for real secrets."""
+"""The upload and the validation reply of spec/stored-format-2.md. Not safe for real secrets."""
 
 import operator
 import struct

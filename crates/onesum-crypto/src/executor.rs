@@ -53,7 +53,9 @@ impl Executor {
         run_job: impl Fn(J) -> R + Send + Sync,
     ) -> Vec<R> {
         match self {
-            Self::CurrentThread => jobs.map(run_job).collect(),
+            Self::CurrentThread | Self::ScopedThreads(NonZeroUsize::MIN) => {
+                jobs.map(run_job).collect()
+            }
             Self::ScopedThreads(count) => run_on_threads(count, jobs.collect(), run_job),
             #[cfg(feature = "parallel")]
             Self::ThreadPool | Self::NarrowPool(_) => {

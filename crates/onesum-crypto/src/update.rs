@@ -127,40 +127,10 @@ impl CommitmentTable {
     ) -> Buffer<Point> {
         const ROWS_PER_JOB: usize = 16;
 
-        let (layout, row_count) = (&self.layout, self.layout.row_count());
+        let row_count = self.layout.row_count();
         let mut offsets = Buffer::<i32>::new(self.addends.len() / self.digit_count);
         Keystream::new("onesum v3 commitment offset", randomness, 0).fill(&mut offsets);
-        let commit_rows = |row_indexes: &[usize]| {
-            let mut digits = Buffer::<i16>::new(row_indexes.len() * self.addends.len());
-            let mut sums = Buffer::<i64>::new(layout.row_length);
-            for (&row_index, digits) in row_indexes
-                .iter()
-                .zip(digits.chunks_mut(self.addends.len()))
-            {
-                // The row after the last has no values, so its commitment is that of the offsets.
-                let slots = if row_index < row_count {
-                    layout.get_row_slots(runs, row_index)
-                } else {
-                    Vec::new()
-                };
-                let outputs = digits.chunks_mut(self.digit_count * layout.row_length);
-                for (slot_index, (offsets, digits)) in
-                    offsets.chunks(layout.row_length).zip(outputs).enumerate()
-                {
-                    let values = slots.get(slot_index).copied().unwrap_or_default();
-                    dispatch!(|_simd| {
-                        for (sum, offset) in sums.iter_mut().zip(offsets) {
-                            *sum = i64::from(offset >> (i32::BITS - layout.shape.value_bits));
-                        }
-                        for (sum, value) in sums.iter_mut().zip(values) {
-                            *sum += i64::from(*value);
-                        }
-                        write_signed_digits(&mut sums, self.digit_bits, digits);
-                    });
-                }
-            }
-            sum_buckets(&self.addends, &digits, 1 << (self.digit_bits - 1))
-        };
+        let commit_rows = |row_indexes| self.commit_rows(runs, &offsets, row_indexes);
         let jobs = executor.run_jobs(
             Vec::from_iter(0..=row_count).chunks(ROWS_PER_JOB),
             commit_rows,
@@ -168,6 +138,46 @@ impl CommitmentTable {
         let get_point = |index: usize| jobs[index / ROWS_PER_JOB][index % ROWS_PER_JOB];
         let correction = get_point(row_count).negate();
         collect_buffer((0..row_count).map(|index| get_point(index).add_point(correction)))
+    }
+
+    /// Commits to each row plus `offsets`. `examples/secret_flow.supp` names this function.
+    #[inline(never)]
+    fn commit_rows(
+        &self,
+        runs: &[&[i32]],
+        offsets: &[i32],
+        row_indexes: &[usize],
+    ) -> Buffer<Point> {
+        let (layout, row_count) = (&self.layout, self.layout.row_count());
+        let mut digits = Buffer::<i16>::new(row_indexes.len() * self.addends.len());
+        let mut sums = Buffer::<i64>::new(layout.row_length);
+        for (&row_index, digits) in row_indexes
+            .iter()
+            .zip(digits.chunks_mut(self.addends.len()))
+        {
+            // The row after the last has no values, so its commitment is that of the offsets.
+            let slots = if row_index < row_count {
+                layout.get_row_slots(runs, row_index)
+            } else {
+                Vec::new()
+            };
+            let outputs = digits.chunks_mut(self.digit_count * layout.row_length);
+            for (slot_index, (offsets, digits)) in
+                offsets.chunks(layout.row_length).zip(outputs).enumerate()
+            {
+                let values = slots.get(slot_index).copied().unwrap_or_default();
+                dispatch!(|_simd| {
+                    for (sum, offset) in sums.iter_mut().zip(offsets) {
+                        *sum = i64::from(offset >> (i32::BITS - layout.shape.value_bits));
+                    }
+                    for (sum, value) in sums.iter_mut().zip(values) {
+                        *sum += i64::from(*value);
+                    }
+                    write_signed_digits(&mut sums, self.digit_bits, digits);
+                });
+            }
+        }
+        sum_buckets(&self.addends, &digits, 1 << (self.digit_bits - 1))
     }
 }
 

@@ -1,4 +1,4 @@
-//! docs/cryptography-v1.md in big integers. It shares no code with the crate.
+//! spec/stored-format-1.md in big integers. It shares no code with the crate.
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use curve25519_dalek::traits::VartimeMultiscalarMul;

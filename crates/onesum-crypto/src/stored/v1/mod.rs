@@ -1,5 +1,5 @@
 //! Format version 1, for stored results: [`verify_opening`] checks an old sum.
-//! `docs/cryptography-v1.md` defines every byte.
+//! `spec/stored-format-1.md` defines every byte.
 
 pub(crate) mod commitment;
 mod hash;

@@ -1,4 +1,4 @@
-//! Upload format 2, of releases 0.3.0 and 0.4.0: [`RoundResult`] verifies a stored sum.
+//! Upload format 2, of releases 0.2.0 to 0.4.0: [`RoundResult`] verifies a stored sum.
 //! `spec/stored-format-2.md` defines every byte.
 
 mod integers;

@@ -1,0 +1,119 @@
+//! The heap that each role needs for 2,000,000 int32 values and six seeds.
+
+use std::alloc::{self, GlobalAlloc, System};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use onesum_crypto::*;
+
+static LIVE_SIZE: AtomicUsize = AtomicUsize::new(0);
+static PEAK_SIZE: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+#[allow(unsafe_code, reason = "only an allocator sees each block")]
+// SAFETY: `System` makes and frees every allocation.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: alloc::Layout) -> *mut u8 {
+        PEAK_SIZE.fetch_max(
+            LIVE_SIZE.fetch_add(layout.size(), Relaxed) + layout.size(),
+            Relaxed,
+        );
+        // SAFETY: the caller has the same obligations.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: alloc::Layout) {
+        LIVE_SIZE.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: `System` allocated `block` with `layout`.
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+/// Requires that `operation` never holds more than `max_size` bytes, including its result.
+fn run_within<R>(name: &str, max_size: usize, operation: impl FnOnce() -> R) -> R {
+    let initial_size = LIVE_SIZE.load(Relaxed);
+    PEAK_SIZE.store(initial_size, Relaxed);
+    let result = operation();
+    let size = PEAK_SIZE.load(Relaxed) - initial_size;
+    println!("{name}: {size} bytes");
+    assert!(size <= max_size, "{name} took {size} bytes");
+    result
+}
+
+#[test]
+fn each_role_stays_within_its_memory() {
+    let value_range = ValueRange::Integers {
+        value_bits: 32,
+        norm_bound: None,
+    };
+    let task = TaskShape {
+        dimension: 2_000_000,
+        max_clients: 65_535,
+        value_range,
+    };
+    let layout = Layout::new(&task, &LayoutOptions::default()).unwrap();
+    let round = RoundParameters::new(&layout, 6, &[1; 32], &[2; 32]).unwrap();
+    let keys = [0, 1, 2, 3, 4, 5].map(|index| RoundSecretKey::derive(&[index; 32]));
+    let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
+    let values = vec![i32::MIN; task.dimension];
+
+    // The device's figure includes the process's tables of twiddles, which the other roles then share.
+    let (envelopes, proof, body) = run_within("a device", 48_000_000, || {
+        let table = CommitmentTable::new(&layout);
+        let update =
+            CommittedUpdate::with_threads(&table, &values, &[], &[3; 32], 4.try_into().unwrap())
+                .unwrap();
+        let attempt = UploadAttempt::new(&round, &round_keys, b"", &update, &[3; 32], 0).unwrap();
+        let mut body = vec![0; layout.body_size()];
+        (
+            attempt.envelopes().to_vec(),
+            attempt.prepare_upload(&mut body).unwrap(),
+            body,
+        )
+    });
+    // Without AVX2, the validator has two lookup tables of 256 KiB.
+    run_within("a validator", 600_000, || {
+        let mut validator = BodyValidator::new(&proof).unwrap();
+        validator.update(&body);
+        validator.finalize().unwrap()
+    });
+
+    let header = proof.to_header();
+    let open_seeds = |index: usize| {
+        CheckedSeeds::open_envelope(&header, index, &keys[index], &envelopes[index]).unwrap()
+    };
+    let checker = run_within("a round's seed checker", 5_500_000, || {
+        SeedChecker::new(&round).unwrap()
+    });
+    let verdict = run_within("a batch of 32 proofs", 12_000_000, || {
+        let mut verifier = BatchVerifier::new(&round).unwrap();
+        for _ in 0..32 {
+            let proof = ExpandedProof::new(proof.clone());
+            checker.check_seeds(&proof, &open_seeds(0)).unwrap();
+            verifier.add_proof(&proof);
+        }
+        verifier.finalize()
+    });
+    let releases = [0, 1].map(|index| {
+        run_within("a replica's sum", 4_000_000, || {
+            let mut sum = ReplicaSum::new(&round, index).unwrap();
+            sum.add_seeds(&open_seeds(index)).unwrap();
+            sum
+        })
+    });
+
+    let (mut sum, mut row_sums) = (MaskedSum::new(&round), RowSums::new(&layout));
+    sum.add_bodies(&[body]).unwrap();
+    row_sums
+        .add_member(&header, proof.row_commitments())
+        .unwrap();
+    assert_eq!(verdict.invalid_indexes, [0; 0]);
+    let result = sum.unmask(&releases, 1, &row_sums).unwrap();
+    run_within("a full check", 20_000_000, || {
+        verify_result(&layout, &result.certified, &result.bytes).unwrap()
+    });
+}
