@@ -126,6 +126,10 @@ impl BatchCache {
             batches: batches.into_iter().map(Arc::new).collect(),
         };
         let batches = load.select_batches(round, &indexes);
+        if batches.as_ref().is_some_and(Vec::is_empty) {
+            // A restored ledger has the same members in other batches, so the cached ones are outdated.
+            loads.clear();
+        }
         loads.truncate(MAX_CACHED_LOAD_COUNT - 1);
         loads.push_front(load);
         batches.ok_or(ReplicaError::MembersUnavailable)

@@ -63,6 +63,7 @@ pub enum BatchRejection {
     Undecided,
 }
 
+#[allow(clippy::large_enum_variant, reason = "an event is handled at once")]
 enum Event {
     Answered(u8, Result<(Answer, Option<SignerRepair>), ReplicaError>),
     /// The accuser's index, its accusations that are true, and whether the next one is false.

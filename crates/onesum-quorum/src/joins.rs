@@ -24,9 +24,10 @@ pub(crate) struct JoinLimiter {
 }
 
 impl JoinLimiter {
-    fn record_join(&mut self) {
+    fn record_joins(&mut self, join_count: u64) {
         let now = Instant::now();
-        self.full_at = Some(self.full_at.unwrap_or(now).max(now) + JOIN_INTERVAL);
+        let cost = JOIN_INTERVAL * join_count.min(MAX_JOIN_BURST.into()) as u32;
+        self.full_at = Some(self.full_at.unwrap_or(now).max(now) + cost);
     }
 
     fn permits_join(&self) -> bool {
@@ -91,17 +92,18 @@ impl Quorum {
     }
 
     /// Charges each index whose member differs in `later`, whichever aggregator proposed the join.
+    /// The states do not show whose the further joins between them were, so each index pays for those.
     pub(crate) fn record_joins(&self, earlier: &LogState, later: &LogState) {
-        let key_pairs = earlier.ballot_keys.iter().zip(&later.ballot_keys);
-        for (replica_index, _) in (0..).zip(key_pairs).filter(|(_, (old, new))| old != new) {
+        let key_pairs = (0..).zip(earlier.ballot_keys.iter().zip(&later.ballot_keys));
+        let changes = Vec::from_iter(key_pairs.filter(|(_, (old, new))| old != new));
+        let further_count = (later.epoch).saturating_sub(earlier.epoch + changes.len() as u64);
+        for (replica_index, _) in changes {
             tracing::warn!(
                 replica_index,
                 epoch = later.epoch,
                 "a new process has joined as a replica; this is expected only after that replica lost its state"
             );
-            self.lock_observations(replica_index)
-                .join_limiter
-                .record_join();
+            (self.lock_observations(replica_index).join_limiter).record_joins(1 + further_count);
         }
     }
 }

@@ -31,6 +31,7 @@ const BACKOFF_UNIT: Duration = Duration::from_micros(200);
 const SLOW_VOTE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a caller needs of the log, given its latest state.
+#[allow(clippy::large_enum_variant, reason = "a step is carried out at once")]
 pub(crate) enum Step<T> {
     Propose(Command),
     Done(T),

@@ -28,10 +28,12 @@ pub struct ReleasedSums {
     quorum_size: usize,
 }
 
+type SumReply = Result<(ReplicaSum, RowSums), ReplicaError>;
+
 /// Dropping it cancels the remaining calls.
 struct Arrivals {
     sums: Arc<Vec<ReplicaSum>>,
-    pending: JoinSet<(u8, Result<(ReplicaSum, RowSums), ReplicaError>)>,
+    pending: JoinSet<(u8, SumReply)>,
     failures: Vec<(u8, ReplicaError)>,
 }
 
@@ -157,7 +159,7 @@ impl Quorum {
         round: Round,
         release: Release,
         closed_round: &ClosedRound<'_>,
-    ) -> Result<(ReplicaSum, RowSums), ReplicaError> {
+    ) -> SumReply {
         let request = Request::ReleaseKey {
             task_id: self.0.task_id,
             round: round.number(),

@@ -70,17 +70,26 @@ impl Quorum {
         let _ignored_if_invalid = self.accept_state(certified);
     }
 
-    /// Returns the latest state that a quorum of members, or this client, holds.
+    /// Returns the latest state that this client or a quorum of members knows, once a quorum of its
+    /// members holds it.
     pub async fn fetch_state(&self) -> Result<VerifiedState, QuorumError> {
-        let exchange_state = |index| self.exchange_state(index);
-        gather_replies(self.list_replicas(), self.quorum_size(), exchange_state).await?;
-        self.get_state().ok_or(QuorumError::Contended)
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let exchange_state = |index| self.exchange_state(index);
+            let mut states =
+                gather_replies(self.list_replicas(), self.quorum_size(), exchange_state).await?;
+            // A replica that answered early may lack a later state, or may have been replaced in it.
+            states.dedup_by_key(|(_, state)| state.digest());
+            if let [(_, state)] = &states[..] {
+                return Ok(state.clone());
+            }
+        }
+        Err(QuorumError::Contended)
     }
 
     /// Returns the last outcome in the state of [`Self::fetch_state`].
     pub async fn fetch_last_outcome(&self) -> Result<Option<Certificate<Outcome>>, QuorumError> {
-        self.fetch_state().await?;
-        Ok(self.get_last_outcome())
+        let state = self.fetch_state().await?;
+        Ok(state.certified().outcomes.get(&self.0.task_id).cloned())
     }
 
     /// Returns once a quorum of members holds `state` or a later one. The others receive it in the

@@ -2,12 +2,15 @@
 //!
 //! Tokio's clock is paused, so it advances only when every task is waiting for a timeout.
 
+mod announcements;
+mod balancing;
+mod certification;
 mod decisions;
-mod epochs;
-mod generation;
+mod genesis;
 mod harness;
-mod known_issues;
-mod replacements;
+mod joins;
+mod recoveries;
+mod repairs;
+mod rosters;
 mod rounds;
-mod validation;
 mod watermarks;

@@ -1,48 +1,55 @@
-//! Whole rounds, with replicas that are slow, down, restarted or fed other lists.
+//! Whole rounds, with replicas that are slow, down, restarted, lying or fed other lists.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use onesum_enclave::message::{Ack, Reply, Request, Subject, Value};
-use onesum_protocol::testing::sum_submissions_with;
-use onesum_protocol::{Digest, Hashable, MemberList, RoundNumber, encode_sum};
-use onesum_quorum::testing::{build_entries, build_outcome, share_members};
-use onesum_quorum::{Quorum, ReplicaError};
+use futures::future::join_all;
+use onesum_enclave::message::{Reply, Request};
+use onesum_log as log;
+use onesum_protocol::{Digest, Hashable, RoundNumber, VerifiedOutcome, open_sum};
+use onesum_quorum::testing::{MemoryBatches, ReplicaFault};
+use onesum_quorum::{Refusal, ReplicaError};
 use tokio::time::Instant;
 
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
-async fn cold_replicas_release_a_key_that_unmasks_the_sum() {
-    let (enclave, quorum, round) = start_round().await;
-    let prepare_submission = |index| enclave.fixture.prepare(&round, index, &[index as i32]);
-    let submissions: Vec<_> = (0..1_000).map(prepare_submission).collect();
-    let entries: Vec<_> = submissions
-        .iter()
-        .map(|submission| submission.entry)
-        .collect();
-    let answer_query =
-        |query| match enclave.replicas[0].handle_request(&Request::ValidateUpload(query)) {
-            Reply::Validation(reply) => reply,
-            reply => panic!("expected a validation reply, got {reply:?}"),
-        };
-    let masked_sum = sum_submissions_with(&round, &submissions, answer_query).unwrap();
-    let error = quorum
-        .release_key(&round, &share_members(&entries[..999]), Digest::default())
-        .await;
-    assert!(
-        error
-            .err()
-            .unwrap()
-            .to_string()
-            .contains("the set has 999 members")
-    );
-    let members = share_members(&entries);
-    let released = quorum.release_key(&round, &members, masked_sum.compute_digest());
-    let (release, key) = released.await.unwrap();
-    let opened = masked_sum.open_sum(&release, &key).unwrap();
-    assert!(opened.result.starts_with(&encode_sum(&[499_500])));
+async fn cold_replicas_release_sums_that_unmask_the_certified_uploads() {
+    for replica_count in [4, 6] {
+        let (enclave, quorum, round) = start_round_with(replica_count).await;
+        let mut cohort = Cohort::new(&enclave, &round, 0..968);
+        let error = cohort.release_sums(&quorum).await.err().unwrap();
+        assert!(
+            error.to_string().contains("the set has 968 members"),
+            "{error}"
+        );
+
+        let fixture = &enclave.fixture;
+        let submissions = Vec::from_iter(
+            (968..1_000).map(|index| fixture.prepare(&round, index, &[index as i32])),
+        );
+        let uploads = Vec::from_iter(
+            submissions
+                .iter()
+                .map(|one| fixture.parse_prefix(&round, one)),
+        );
+        let certification = quorum.certify_batch(&round, &uploads).await.unwrap();
+        cohort
+            .source
+            .push_batch(ROUND, certification.batch.unwrap());
+        (cohort
+            .masked_sum
+            .add_sum(&fixture.sum_submissions(&round, &submissions)))
+        .unwrap();
+
+        let (outcome, result) = cohort.open_sum(&quorum, Digest::default()).await;
+        let certificate = quorum.decide_outcome(&outcome).await.unwrap();
+        let verified = VerifiedOutcome::new(certificate, &fixture.trust.task, ROUND).unwrap();
+        assert_eq!(
+            verified.verify_sum(&result).unwrap().values(),
+            [(968..1_000).sum::<i64>()]
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -50,17 +57,18 @@ async fn paused_or_dead_replica_adds_no_delay_and_catches_up() {
     let (enclave, quorum, _) = start_round().await;
     let mut previous_digest = Digest::default();
     for (number, is_paused) in [(ROUND, true), (ROUND.next(), false)] {
+        let round = fetch_round(&quorum, number).await;
         enclave.replicas[0].set_paused(is_paused);
         if !is_paused {
             enclave.replicas[0].stop();
         }
+        let cohort = Cohort::new(&enclave, &round, 0..1_000);
         let start = Instant::now();
-        let round = fetch_round(&enclave, &quorum, number).await;
-        let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        quorum.feed_entries(number, MODEL, &members);
         quorum.fetch_last_outcome().await.unwrap();
-        let outcome = finalize_round(&quorum, &round, &members, previous_digest).await;
-        previous_digest = outcome.statement.digest();
+        previous_digest = tokio::select! {
+            certificate = cohort.publish(&quorum, previous_digest) => certificate.statement.digest(),
+            never = quorum.run_feeder(&*cohort.source) => match never {},
+        };
         assert_eq!(start.elapsed(), Duration::ZERO);
         assert!(quorum.probe_replicas().await[0].is_err());
     }
@@ -84,165 +92,188 @@ async fn two_unavailable_replicas_fail_the_attempt_and_only_delay_the_round() {
 #[tokio::test(start_paused = true)]
 async fn restarted_replicas_do_not_vote_for_a_replayed_prefix() {
     let (enclave, quorum, round) = start_round().await;
-    let entries = build_entries(&enclave.fixture, &round, 0..1_300);
-    let members = share_members(&entries);
+    let cohort = Cohort::new(&enclave, &round, 0..1_300);
     enclave.replicas[3].stop();
-    feed_until_idle(&quorum, &members).await;
-    enclave.replicas[..2]
-        .iter()
-        .for_each(|replica| replica.restart());
-    feed_until_idle(&enclave.connect(), &share_members(&entries[..1_000])).await;
-    assert_eq!(list_counts(&enclave.replicas[..3]), [1_000, 1_000, 1_300]);
-    let (release, _) = quorum
-        .release_key(&round, &members, Digest::default())
-        .await
-        .unwrap();
-    assert_eq!(release.members, members.read().to_set());
+    cohort.feed_until_idle(&quorum).await;
+    (enclave.replicas[..2].iter()).for_each(|replica| replica.restart());
+    cohort
+        .select_batches(0..32)
+        .feed_until_idle(&enclave.connect())
+        .await;
+    assert_eq!(list_counts(&enclave, 0..3), [1_024, 1_024, 1_300]);
+    let (outcome, _) = cohort.open_sum(&quorum, Digest::default()).await;
+    assert_eq!(outcome.members, cohort.to_set());
 }
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_feeders_never_reset_and_a_probe_resumes_feeding() {
     let (enclave, _, round) = start_round().await;
-    let entries = build_entries(&enclave.fixture, &round, 0..700);
-    let reset_count = Arc::new(AtomicUsize::new(0));
-    let connect = || {
-        let links = enclave.replicas.clone().map(|replica| {
-            let reset_count = Arc::clone(&reset_count);
-            build_link(replica, move |request, _| {
-                let is_reset = matches!(request, Request::ResetEntries { .. });
-                reset_count.fetch_add(is_reset.into(), Ordering::Relaxed);
-            })
-        });
-        Quorum::with_links(enclave.fixture.trust.clone(), links)
+    let cohort = Cohort::new(&enclave, &round, 0..704);
+    let resets = RequestCounter::new(|request| matches!(request, Request::ResetEntries { .. }));
+    let feeders =
+        [3, 22, 14].map(|count| (resets.connect(&enclave), cohort.select_batches(0..count)));
+    let run_feeders = join_all(
+        feeders
+            .iter()
+            .map(|(quorum, cohort)| quorum.run_feeder(&*cohort.source)),
+    );
+    let check_counts = async {
+        wait_until_idle().await;
+        assert_eq!(list_counts(&enclave, 0..4), [704; 4]);
+        enclave.replicas[1].restart();
+        enclave.replicas[2].wipe();
+        feeders[1].0.probe_replicas().await;
+        wait_until_idle().await;
+        assert_eq!(list_counts(&enclave, 0..4), [704; 4]);
     };
-    let feeders = [100, 700, 450].map(|count| (connect(), share_members(&entries[..count])));
-    for (quorum, members) in &feeders {
-        quorum.feed_entries(ROUND, MODEL, members);
+    tokio::select! {
+        _ = run_feeders => unreachable!(),
+        () = check_counts => {}
     }
-    wait_until_idle().await;
-    assert_eq!(list_counts(&enclave.replicas), [700; 4]);
-
-    enclave.replicas[2].wipe();
-    feeders[1].0.probe_replicas().await;
-    wait_until_idle().await;
-    assert_eq!(list_counts(&enclave.replicas), [700; 4]);
-    assert_eq!(reset_count.load(Ordering::Relaxed), 0);
+    assert_eq!(resets.take_count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn growing_list_is_fed_in_long_requests_and_a_probe_sends_the_remainder() {
-    let (enclave, quorum, round) = start_round().await;
-    quorum.probe_replicas().await;
-    let members = share_members(&[]);
-    let mut fed_counts = Vec::new();
-    for entries in build_entries(&enclave.fixture, &round, 0..300).chunks(50) {
-        for entry in entries {
-            members.write().push(*entry).unwrap();
+async fn growing_list_is_fed_at_each_wakeup_and_a_backlog_in_long_requests() {
+    let (enclave, _, round) = start_round().await;
+    let appends = RequestCounter::new(
+        |request| matches!(request, Request::AppendEntries { batches, .. } if !batches.is_empty()),
+    );
+    let (quorum, source) = (appends.connect(&enclave), MemoryBatches::default());
+    let add_members = |devices| {
+        onesum_quorum::testing::add_members(&enclave.fixture, &round, devices, &source);
+    };
+    let check_counts = async {
+        for (devices, request_count) in [(0..3, 1), (3..8, 1), (8..520, 2)] {
+            add_members(devices.clone());
+            quorum.wake_feeder();
+            wait_until_idle().await;
+            assert_eq!(list_counts(&enclave, 0..4), [devices.end as u32; 4]);
+            assert_eq!(appends.take_count(), 4 * request_count);
         }
-        quorum.feed_new_entries(ROUND, MODEL, &members);
+        (520..620).for_each(|index| add_members(index..index + 1));
+        quorum.probe_replicas().await;
         wait_until_idle().await;
-        fed_counts.push(list_counts(&enclave.replicas)[0]);
+        assert_eq!(list_counts(&enclave, 0..4), [620; 4]);
+        assert_eq!(appends.take_count(), 4 * 2);
+    };
+    tokio::select! {
+        never = quorum.run_feeder(&source) => match never {},
+        () = check_counts => {}
     }
-    assert_eq!(fed_counts, [50, 50, 50, 50, 250, 250]);
-    quorum.probe_replicas().await;
-    wait_until_idle().await;
-    assert_eq!(list_counts(&enclave.replicas), [300; 4]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn replicas_fed_a_different_or_longer_list_recover() {
     let (enclave, quorum, round) = start_round().await;
-    let entries = build_entries(&enclave.fixture, &round, 0..1_001);
-    feed_until_idle(&quorum, &share_members(&entries[5..10])).await;
-    feed_until_idle(&quorum, &share_members(&entries)).await;
-    assert_eq!(list_counts(&enclave.replicas), [1_001; 4]);
-    let members = share_members(&entries[..1_000]);
-    let (release, _) = enclave
-        .connect()
-        .release_key(&round, &members, Digest::default())
-        .await
-        .unwrap();
-    assert_eq!(release.members, members.read().to_set());
-}
-
-#[tokio::test(start_paused = true)]
-async fn two_empty_replicas_recover_but_three_never_invent_a_ratchet() {
-    let (enclave, quorum, round) = start_round().await;
-    enclave.replicas[..2]
-        .iter()
-        .for_each(|replica| replica.wipe());
-    assert_eq!(
-        fetch_round(&enclave, &quorum, ROUND).await.descriptor(),
-        round.descriptor()
-    );
-    enclave.replicas[..3]
-        .iter()
-        .for_each(|replica| replica.wipe());
-    quorum.fetch_announcement(ROUND).await.unwrap_err();
-    assert!(enclave.replicas[0].take_snapshot().0.is_none());
-    assert_eq!(quorum.probe_replicas().await[0], Err(ReplicaError::Empty));
+    let cohort = Cohort::new(&enclave, &round, 0..1_025);
+    cohort.select_batches(5..6).feed_until_idle(&quorum).await;
+    // These members are a prefix of the list, but no batch of the list ends with them.
+    Cohort::new(&enclave, &round, 0..40)
+        .feed_until_idle(&quorum)
+        .await;
+    assert_eq!(list_counts(&enclave, 0..4), [40; 4]);
+    cohort.feed_until_idle(&quorum).await;
+    assert_eq!(list_counts(&enclave, 0..4), [1_025; 4]);
+    let shorter = cohort.select_batches(0..32);
+    let released = shorter.release_sums(&enclave.connect()).await.unwrap();
+    assert_eq!(released.release.members, shorter.to_set());
 }
 
 #[tokio::test(start_paused = true)]
 async fn vote_is_withheld_until_it_is_stored() {
     let (enclave, quorum, round) = start_round().await;
-    let outcome =
-        enclave
-            .fixture
-            .build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+    let outcome = build_abort(&round, onesum_protocol::AbortReason::TooFewMembers, 0);
     wait_until_idle().await;
-    enclave.replicas[..2]
-        .iter()
-        .for_each(|replica| replica.set_disk_full(true));
+    (enclave.replicas[..2].iter()).for_each(|replica| replica.set_disk_full(true));
     for _ in 0..2 {
-        let error = quorum.decide_outcome(&outcome).await.unwrap_err();
-        assert!(
-            error.to_string().contains("cannot store its state"),
-            "{error}"
-        );
+        for (_, error) in expect_failures(quorum.decide_outcome(&outcome).await) {
+            assert!(
+                matches!(error, ReplicaError::Refused(Refusal::StorageFailed(_))),
+                "{error}"
+            );
+        }
     }
     enclave.replicas[0].set_disk_full(false);
-    quorum.decide_outcome(&outcome).await.unwrap();
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     enclave.replicas[0].restart();
-    let reply = enclave.replicas[0].handle_request(&Request::GetStatus {
-        challenge: Digest::default(),
-        recipient: None,
-    });
-    let Reply::Status(reply) = reply else {
-        panic!("expected a status, got {reply:?}");
-    };
-    let acceptors = reply.status.unwrap().statement.acceptors;
-    assert_eq!(
-        acceptors[&Subject::Outcome].locked_value(),
-        Some(Value::Outcome(outcome))
+    assert!(
+        enclave.replicas[0]
+            .read_state()
+            .unwrap()
+            .outcomes
+            .values()
+            .eq([&certificate])
     );
 }
 
 #[tokio::test(start_paused = true)]
 async fn corrupted_replies_of_one_replica_are_outvoted() {
-    let (enclave, honest_quorum, round) = start_round().await;
-    let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-    feed_until_idle(&honest_quorum, &members).await;
+    let (enclave, _, round) = start_round().await;
+    let cohort = Cohort::new(&enclave, &round, 0..1_000);
+    // The honest replicas are the slower ones.
+    let links = enclave.to_links().into_iter();
+    let mut links =
+        Vec::from_iter(links.map(|link| delay_link(link, |_| Duration::from_millis(1))));
+    links[0] = build_link(
+        Arc::clone(&enclave.replicas[0]) as _,
+        |_, reply| match reply {
+            Reply::Key { row_sums, .. } => row_sums.fill(0),
+            Reply::Release { release, .. } => release.row_sums_digest.0[0] ^= 1,
+            Reply::Log(log::Response(Ok(log::Reply::Vote(vote)))) => vote.signature.0[0] ^= 1,
+            Reply::Log(log::Response(Ok(log::Reply::StateVote(vote)))) => {
+                vote.statement_signature = None
+            }
+            Reply::Descriptor { round_key, .. } => {
+                round_key.as_mut().unwrap().statement.public_key[0] ^= 1
+            }
+            _ => {}
+        },
+    );
+    let quorum = connect_links(&enclave, links);
+    assert!(fetch_round(&quorum, ROUND).await.round_keys()[0].is_none());
+    cohort.publish(&quorum, Digest::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_sums_of_any_one_replica_cost_one_more_reply() {
+    let (enclave, _, round) = start_round().await;
+    let cohort = Cohort::new(&enclave, &round, 0..1_000);
+    for liar_index in 0..4 {
+        enclave.replicas[liar_index].set_fault(Some(ReplicaFault::ReleasesFalseSums));
+        let delay_replica = |(index, link): (u64, _)| {
+            let delay = Duration::from_millis(1 + (index + 4 - liar_index as u64) % 4);
+            delay_link(link, move |_| delay)
+        };
+        let quorum = connect_links(&enclave, (0..).zip(enclave.to_links()).map(delay_replica));
+        cohort.feed_until_idle(&enclave.connect()).await;
+        let mut released = cohort.release_sums(&quorum).await.unwrap();
+        for is_open in [false, true] {
+            let (release, row_sums) = (&released.release, &released.row_sums);
+            let opened = open_sum(&cohort.masked_sum, release, row_sums, &released.sums());
+            assert_eq!(opened.is_ok(), is_open);
+            assert_eq!(released.wait_for_next().await.unwrap(), !is_open);
+        }
+        enclave.replicas[liar_index].set_fault(None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_sums_are_no_evidence_against_the_masked_sum() {
+    let (enclave, quorum, round) = start_round().await;
+    let cohort = Cohort::new(&enclave, &round, 0..1_000);
+    cohort.release_sums(&quorum).await.unwrap();
     let mut links = enclave.to_links();
-    links[0] = build_link(Arc::clone(&enclave.replicas[0]), |_, reply| match reply {
-        Reply::Key(key) => key.0[0] ^= 1,
-        Reply::Release(release) => release.commitment_sum[0] ^= 1,
-        Reply::Vote(vote) | Reply::Ack(Ack { vote, .. }) => vote.signature.0[0] ^= 1,
-        Reply::Descriptor { identity, .. } => identity.statement.transfer_key[0] ^= 1,
-        _ => {}
-    });
-    let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
-    fetch_round(&enclave, &quorum, ROUND).await;
-    let (release, key) = quorum
-        .release_key(&round, &members, Digest::default())
+    for link in &mut links[2..] {
+        *link = build_link(Arc::clone(link), |_, reply| {
+            if let Reply::Key { replica_sum, .. } = reply {
+                replica_sum.0.clear();
+            }
+        });
+    }
+    let mut released = cohort
+        .release_sums(&connect_links(&enclave, links))
         .await
         .unwrap();
-    let (_, expected) = honest_quorum
-        .release_key(&round, &members, Digest::default())
-        .await
-        .unwrap();
-    let outcome = build_outcome(&release, Digest::default());
-    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
-    assert_eq!(certificate.verify(round.task()), Ok(&outcome));
-    assert_eq!(key, expected);
+    assert_eq!(expect_failures(released.wait_for_next().await).len(), 2);
 }

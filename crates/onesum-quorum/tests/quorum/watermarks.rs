@@ -1,27 +1,26 @@
 //! The replicas' watermark registers.
 
-use onesum_protocol::{
-    AbortReason, Digest, MemberList, MemberSet, RoundNumber, Signed, SigningKey,
-};
-use onesum_quorum::{Refusal, Watermark};
+use onesum_protocol::{MemberSet, RoundNumber, Signed};
+use onesum_quorum::testing::TestReplicas;
+use onesum_quorum::{Refusal, ReplicaError, Watermark};
 
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
 async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
     let (enclave, quorum, _) = start_round().await;
-    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    let [low, high] = [5, 9].map(|count| sign_watermark(&enclave, ROUND, count));
     for (index, expected, new, held) in [
         (0, Some(low.statement), &high, None),
         (0, None, &low, Some(&low)),
         (0, None, &high, Some(&low)),
         (1, None, &low, Some(&low)),
         (1, Some(low.statement), &high, Some(&high)),
+        (3, None, &high, Some(&high)),
     ] {
         let result = quorum.swap_watermark(index, expected, new.clone()).await;
-        assert_eq!(result.unwrap().as_ref(), held);
+        assert_eq!(result.unwrap().held.as_ref(), held);
     }
-    enclave.replicas[3].stop();
     enclave.replicas[2].wipe();
     quorum.probe_replicas().await;
     enclave.replicas[0].restart();
@@ -34,18 +33,21 @@ async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
 #[tokio::test(start_paused = true)]
 async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
     let (enclave, quorum, round) = start_round().await;
-    quorum.probe_replicas().await;
+    let others = connect_without(&enclave, &enclave.replicas, 0);
+    abort_round(&others, &round).await;
     enclave.replicas[2].stop();
     enclave.replicas[3].stop();
-    let [first, second, ninth] = [1, 2, 9].map(|round| sign_watermark(RoundNumber(round), 1));
+    let [first, second, ninth] =
+        [1, 2, 9].map(|round| sign_watermark(&enclave, RoundNumber(round), 1));
     let swap_watermark = |new: &Signed<Watermark>| quorum.swap_watermark(0, None, new.clone());
     swap_watermark(&first).await.unwrap();
     swap_watermark(&second).await.unwrap();
-    swap_watermark(&ninth).await.unwrap_err();
+    assert_eq!(
+        swap_watermark(&ninth).await,
+        Err(Refusal::Behind { next_round: ROUND }.into())
+    );
 
-    let fixture = &enclave.fixture;
-    let abort = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
-    quorum.observe_outcome(&fixture.certify(abort));
+    quorum.observe_state(others.get_state().unwrap().certified());
     swap_watermark(&ninth).await.unwrap();
     let next_round = ROUND.next();
     let refusal = Refusal::RoundFinished { next_round };
@@ -55,42 +57,59 @@ async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn superseded_process_holds_no_watermark_or_outcome_for_a_quorum() {
+async fn removed_process_acknowledges_a_watermark_only_in_an_epoch_that_has_no_quorum() {
     let (enclave, quorum, round) = start_round().await;
-    let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
-    let certificate = quorum.decide_outcome(&abort).await.unwrap();
+    abort_round(&quorum, &round).await;
     let mut replicas = enclave.replicas.clone();
     replicas[0] = replicas[0].start_replacement();
-    assert!(connect_to(&enclave, &replicas).probe_replicas().await[0].is_ok());
+    assert_all_vote(&connect_to(&enclave, &replicas)).await;
     enclave.replicas[3].stop();
 
-    let swap_watermark =
-        |index| quorum.swap_watermark(index, None, sign_watermark(ROUND.next(), 1));
-    swap_watermark(1).await.unwrap();
-    assert_eq!(swap_watermark(0).await, Err(Refusal::Superseded.into()));
-    enclave
-        .connect()
-        .relay_outcome(&certificate)
-        .await
-        .unwrap_err();
-    enclave.connect().fetch_replica_states(3).await.unwrap_err();
+    // The new member has caught up, so it and replica 3 would both lack this.
+    let watermark = sign_watermark(&enclave, ROUND.next(), 1);
+    let swap_watermark = async |index| {
+        let reply = quorum.swap_watermark(index, None, watermark.clone()).await;
+        reply.map(|reply| reply.epoch)
+    };
+    for (index, expected) in [
+        (0, Ok(0)),
+        (1, Ok(1)),
+        (2, Ok(1)),
+        (0, Err(ReplicaError::NotMember)),
+    ] {
+        assert_eq!(swap_watermark(index).await, expected);
+    }
+    let certificate = quorum.get_last_outcome().unwrap();
+    expect_failures(enclave.connect().relay_outcome(&certificate).await);
+    expect_failures(enclave.connect().fetch_replica_states(3).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn replacement_inherits_the_watermarks_up_to_its_registration() {
+async fn removed_process_that_answers_first_is_in_no_quorum_of_states() {
     let (enclave, quorum, _) = start_round().await;
     let mut replicas = enclave.replicas.clone();
     replicas[0] = replicas[0].start_replacement();
-    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    assert_all_vote(&connect_to(&enclave, &replicas)).await;
+    let states = quorum.fetch_replica_states(3).await.unwrap();
+    let epochs = states
+        .into_iter()
+        .map(|(index, state)| (index, state.epoch));
+    assert!(epochs.eq([(1, 1), (2, 1), (3, 1)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_inherits_the_watermarks_up_to_its_join() {
+    let (enclave, quorum, _) = start_round().await;
+    let mut replicas = enclave.replicas.clone();
+    replicas[0] = replicas[0].start_replacement();
+    let [low, high] = [5, 9].map(|count| sign_watermark(&enclave, ROUND, count));
     for (expected, new) in [(None, &low), (Some(low.statement), &high)] {
         connect_without(&enclave, &replicas, 3)
             .probe_replicas()
             .await;
         for index in 0..3 {
-            quorum
-                .swap_watermark(index, expected, new.clone())
-                .await
-                .unwrap();
+            let swap = quorum.swap_watermark(index, expected, new.clone());
+            assert_eq!(swap.await.unwrap().epoch, 0);
         }
     }
     let mut states = connect_to(&enclave, &replicas).probe_replicas().await;
@@ -100,7 +119,7 @@ async fn replacement_inherits_the_watermarks_up_to_its_registration() {
 #[tokio::test(start_paused = true)]
 async fn reverted_replica_adopts_the_watermarks_of_the_peers_that_confirm_it() {
     let (enclave, quorum, _) = start_round().await;
-    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    let [low, high] = [5, 9].map(|count| sign_watermark(&enclave, ROUND, count));
     let mut snapshots = Vec::new();
     for (expected, new) in [(None, &low), (Some(low.statement), &high)] {
         for index in 0..3 {
@@ -116,9 +135,35 @@ async fn reverted_replica_adopts_the_watermarks_of_the_peers_that_confirm_it() {
     assert_eq!(state.watermarks, [high]);
 }
 
-fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
+#[tokio::test(start_paused = true)]
+async fn total_reboot_is_confirmed_by_evidence_and_then_by_enough_peers() {
+    for replica_count in [4, 6] {
+        let (enclave, quorum, _) = start_round_with(replica_count).await;
+        (enclave.replicas.iter()).for_each(|replica| replica.reboot());
+        let states = quorum.probe_replicas().await.into_iter();
+        let starts = Vec::from_iter(
+            (0..).zip(states.map(|state| state.unwrap().unconfirmed_start.unwrap())),
+        );
+        let peers = &starts[1..=quorum.peer_count()];
+        let indexes = Vec::from_iter(peers.iter().map(|&(index, _)| index));
+        quorum.confirm_states(&peers[1..]).await.unwrap();
+        expect_failures(quorum.confirm_from_peers(0, &indexes).await);
+        quorum.confirm_states(peers).await.unwrap();
+        quorum.confirm_from_peers(0, &indexes).await.unwrap();
+        assert_eq!(
+            quorum
+                .fetch_replica_state(0)
+                .await
+                .unwrap()
+                .unconfirmed_start,
+            None
+        );
+    }
+}
+
+pub fn sign_watermark(enclave: &TestReplicas, round: RoundNumber, count: u32) -> Signed<Watermark> {
     let watermark = Watermark {
-        task_digest: Digest::default(),
+        task_id: enclave.fixture.trust.task.id(),
         round,
         members: MemberSet {
             count,
@@ -126,5 +171,5 @@ fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
         },
         exclusion: onesum_quorum::Exclusion::None,
     };
-    Signed::sign(watermark, &SigningKey::from_seed(&[1; 32]))
+    Signed::sign(watermark, &enclave.fixture.receipt_key)
 }

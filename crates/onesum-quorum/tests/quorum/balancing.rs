@@ -1,0 +1,337 @@
+//! Which replicas get a batch, and how many batches are under way, at slow, hung or lying replicas.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use onesum_enclave::message::{Call, Request};
+use onesum_protocol::{Document, Round, UploadPrefix};
+use onesum_quorum::testing::{ReplicaFault, TestReplicas, build_prefixes};
+use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink};
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::harness::*;
+
+const SERVICE_TIME: Duration = Duration::from_millis(4);
+
+#[tokio::test(start_paused = true)]
+async fn batches_are_spread_and_a_dead_replica_adds_no_delay() {
+    let (load, quorum) = Load::start().await;
+    let start = Instant::now();
+    load.enclave.replicas[1].stop();
+    assert_eq!(load.count_signatures(&quorum).await, [40, 0, 40, 40]);
+    assert_eq!(start.elapsed(), Duration::ZERO);
+
+    load.enclave.replicas[1].restart();
+    quorum.probe_replicas().await;
+    assert_eq!(load.count_signatures(&quorum).await[1], 0);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(load.count_signatures(&quorum).await, [30; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_has_lied_is_asked_last_for_30_seconds() {
+    let (load, quorum) = Load::start().await;
+    load.enclave.replicas[1].set_fault(Some(ReplicaFault::AccusesProofs));
+    assert_eq!(load.count_signatures(&quorum).await[1], 1);
+    load.enclave.replicas[1].set_fault(None);
+    load.enclave.replicas[0].stop();
+    assert_eq!(load.count_signatures(&quorum).await, [0, 40, 40, 40]);
+    load.enclave.replicas[0].restart();
+    sleep(Duration::from_secs(29)).await;
+    assert_eq!(load.count_signatures(&quorum).await[1], 0);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(load.count_signatures(&quorum).await, [30; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_replica_delays_one_batch_and_is_then_avoided() {
+    let (load, quorum) = Load::start().await;
+    let start = Instant::now();
+    load.enclave.replicas[2].set_paused(true);
+    assert_eq!(load.count_signatures(&quorum).await[2], 0);
+    assert_eq!(start.elapsed(), Duration::from_millis(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_batch_at_a_hung_replica_is_hedged_at_once() {
+    let (load, _) = Load::start().await;
+    let (quorum, start) = (load.connect_with_jitter(), Instant::now());
+    load.enclave.replicas[2].set_paused(true);
+    load.certify_batches(&quorum, 32).await;
+    // The client first fetches a state, and a call takes under 16 ms.
+    assert!(
+        start.elapsed() < Duration::from_millis(250 + 4 * 16),
+        "{:?}",
+        start.elapsed()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_hung_replicas_of_six_cost_at_most_two_hedges() {
+    let (enclave, _, round) = start_round_with(6).await;
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..1);
+    for first_index in 0..6 {
+        let quorum = enclave.connect();
+        let hung = [first_index, (first_index + 1) % 6].map(|index| &enclave.replicas[index]);
+        hung.iter().for_each(|replica| replica.set_paused(true));
+        let start = Instant::now();
+        quorum
+            .certify_batch(&round, &uploads)
+            .await
+            .unwrap()
+            .batch
+            .unwrap();
+        assert!(start.elapsed() <= Duration::from_millis(2 * 250));
+        hung.iter().for_each(|replica| replica.set_paused(false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn remote_aggregator_certifies_156_single_uploads_a_second() {
+    let (load, _) = Load::start().await;
+    let counts = CallCounts::default();
+    let links = counts.wrap_links(&load.enclave, Duration::ZERO).into_iter();
+    let round_trip = Duration::from_millis(125);
+    let quorum = connect_links(
+        &load.enclave,
+        links.map(|link| delay_link(link, move |_| round_trip)),
+    );
+    quorum.probe_replicas().await;
+    let certify_upload = async |index| {
+        sleep(Duration::from_secs(index) / 156).await;
+        let start = Instant::now();
+        load.certify_batches(&quorum, 1).await;
+        assert!(start.elapsed() < round_trip + Duration::from_millis(5));
+    };
+    join_all((0..5 * 156).map(certify_upload)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_batches_is_queued_and_delays_no_decision() {
+    let mut decision_times = Vec::new();
+    for batch_count in [0, 600] {
+        let (load, _) = Load::start().await;
+        let quorum = connect_links(
+            &load.enclave,
+            CallCounts::default()
+                .wrap_links(&load.enclave, SERVICE_TIME)
+                .into_iter()
+                .map(|link| jitter_link(link, [1; 3])),
+        );
+        quorum.fetch_state().await.unwrap();
+        let start = Instant::now();
+        let decision = async {
+            abort_round(&quorum, &load.round).await;
+            assert_eq!(quorum.count_waiting_batches() > 0, batch_count > 0);
+            start.elapsed()
+        };
+        decision_times.push(
+            join(load.certify_batches(&quorum, batch_count), decision)
+                .await
+                .1,
+        );
+        assert_eq!(quorum.count_waiting_batches(), 0);
+    }
+    assert_eq!(decision_times[0], decision_times[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_batches_time_out_while_every_replica_hangs() {
+    let (load, quorum) = Load::start().await;
+    let start = Instant::now();
+    (load.enclave.replicas.iter()).for_each(|replica| replica.set_paused(true));
+    let results =
+        join_all((0..1_000).map(|_| quorum.certify_batch(&load.round, &load.uploads))).await;
+    assert!(matches!(results[999], Err(QuorumError::BatchTimeout(_))));
+    assert!(start.elapsed() < Duration::from_secs(31));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_replicas_get_few_hedges_at_any_node_count() {
+    for aggregator_count in [1, 48, 128] {
+        let ((load, _), counts) = (Load::start().await, CallCounts::default());
+        let links = counts.wrap_links(&load.enclave, SERVICE_TIME);
+        let connect = |_| connect_links(&load.enclave, links.clone());
+        let quorums = Vec::from_iter((0..aggregator_count).map(connect));
+        // Under light load, every aggregator learns to expect quick replies.
+        for quorum in quorums.iter().cycle().take(4 * aggregator_count) {
+            load.certify_batches(quorum, 1).await;
+        }
+        counts.sent.store(0, Ordering::Relaxed);
+        counts.served.store(0, Ordering::Relaxed);
+        let batch_count = 1_280;
+        let senders = quorums.iter().cycle().take(batch_count);
+        join_all(senders.map(|quorum| load.certify_batches(quorum, 1))).await;
+        sleep(Duration::from_secs(10)).await;
+        let [sent, served] =
+            [counts.sent, counts.served].map(|count| count.load(Ordering::Relaxed));
+        let call_count = 3 * batch_count;
+        assert!(
+            sent <= call_count + call_count / 10 + aggregator_count,
+            "{sent}"
+        );
+        assert!(served <= call_count + call_count / 50, "{served}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_batches_are_withdrawn_from_the_replicas() {
+    let ((load, _), counts) = (Load::start().await, CallCounts::default());
+    let quorum = connect_links(
+        &load.enclave,
+        counts.wrap_links(&load.enclave, SERVICE_TIME),
+    );
+    assert!(
+        timeout(SERVICE_TIME / 2, load.certify_batches(&quorum, 32))
+            .await
+            .is_err()
+    );
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(counts.served.load(Ordering::Relaxed), 4);
+}
+
+/// Sends 100 batches to replicas that together certify 15 a second, and 4 s later one more.
+/// Returns how long that one and the whole backlog take.
+async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Duration) {
+    let (load, _) = Load::start().await;
+    let links = CallCounts::default().wrap_links(&load.enclave, Duration::from_millis(89));
+    let quorums = [(); 2].map(|()| connect_links(&load.enclave, links.clone()));
+    let measure_wait = async |quorum: &Quorum, delay_seconds, batch_count| {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        let started_at = Instant::now();
+        load.certify_batches(quorum, batch_count).await;
+        started_at.elapsed()
+    };
+    let later_batch = measure_wait(&quorums[usize::from(is_same_client)], 4, 1);
+    join(later_batch, measure_wait(&quorums[1], 0, 100)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_clients_backlog_does_not_queue_at_slow_replicas() {
+    let (wait, backlog_time) = measure_waits_behind_backlog(false).await;
+    assert!(wait < Duration::from_secs(1), "{wait:?}");
+    // The calls alone take 6.7 s.
+    assert!(
+        backlog_time < Duration::from_millis(7_200),
+        "{backlog_time:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_backlog_does_not_make_a_later_batch_late() {
+    let (wait, _) = measure_waits_behind_backlog(true).await;
+    assert!(wait < Duration::from_millis(1_500), "{wait:?}");
+}
+
+/// Running replicas, and the one batch that every test repeats.
+struct Load {
+    enclave: TestReplicas,
+    round: Round,
+    uploads: Vec<UploadPrefix>,
+}
+
+impl Load {
+    async fn start() -> (Self, Quorum) {
+        let (enclave, quorum, round) = start_round().await;
+        let uploads = build_prefixes(&enclave.fixture, &round, 0..1);
+        (
+            Self {
+                enclave,
+                round,
+                uploads,
+            },
+            quorum,
+        )
+    }
+
+    fn connect_with_jitter(&self) -> Quorum {
+        let links = self.enclave.to_links().into_iter();
+        connect_links(&self.enclave, links.map(|link| jitter_link(link, [1; 3])))
+    }
+
+    async fn certify_batches(&self, quorum: &Quorum, batch_count: usize) {
+        let batches = (0..batch_count).map(|_| quorum.certify_batch(&self.round, &self.uploads));
+        for result in join_all(batches).await {
+            assert_eq!(result.unwrap().rejections, []);
+        }
+    }
+
+    /// Certifies the batch 40 times in sequence, and counts the calls by replica index.
+    async fn count_signatures(&self, quorum: &Quorum) -> [usize; 4] {
+        let count_batches = |index: usize| self.enclave.replicas[index].count_signed_batches();
+        let earlier_counts = [0, 1, 2, 3].map(count_batches);
+        for _ in 0..40 {
+            self.certify_batches(quorum, 1).await;
+        }
+        std::array::from_fn(|index| count_batches(index) - earlier_counts[index])
+    }
+}
+
+/// The batches that reached any replica, and those that one has started to answer.
+#[derive(Clone, Default)]
+struct CallCounts {
+    sent: Arc<AtomicUsize>,
+    served: Arc<AtomicUsize>,
+}
+
+impl CallCounts {
+    /// Returns links to replicas that answer one batch at a time, always with their first reply.
+    fn wrap_links(
+        &self,
+        enclave: &TestReplicas,
+        service_time: Duration,
+    ) -> Vec<Arc<dyn ReplicaLink>> {
+        let wrap_link = |link| {
+            Arc::new(SerialLink {
+                link,
+                worker: Arc::default(),
+                replies: Default::default(),
+                counts: self.clone(),
+                service_time,
+            }) as _
+        };
+        enclave.to_links().into_iter().map(wrap_link).collect()
+    }
+}
+
+struct SerialLink {
+    link: Arc<dyn ReplicaLink>,
+    worker: Arc<Mutex<()>>,
+    /// By `verifies_proofs`.
+    replies: [OnceCell<LinkReply>; 2],
+    counts: CallCounts,
+    service_time: Duration,
+}
+
+#[async_trait]
+impl ReplicaLink for SerialLink {
+    async fn send_request(&self, frame: Bytes) -> Result<LinkReply, LinkError> {
+        let Request::SignBatch {
+            verifies_proofs, ..
+        } = Call::from_bytes(&frame).unwrap().request
+        else {
+            return self.link.send_request(frame).await;
+        };
+        let reply = self.replies[usize::from(verifies_proofs)]
+            .get_or_try_init(|| self.link.send_request(frame));
+        let reply = reply.await?.clone();
+        self.counts.sent.fetch_add(1, Ordering::Relaxed);
+        let (worker, service_time) = (
+            Arc::clone(&self.worker).lock_owned().await,
+            self.service_time,
+        );
+        self.counts.served.fetch_add(1, Ordering::Relaxed);
+        // As in an enclave, an answer that has started cannot be cancelled.
+        let answer = tokio::spawn(async move {
+            sleep(service_time).await;
+            drop(worker);
+        });
+        answer.await.unwrap();
+        Ok(reply)
+    }
+}
