@@ -355,9 +355,8 @@ fn a_larger_successor_of_a_task_without_a_chosen_bound_clips_no_update() {
 }
 
 #[test]
-fn a_task_whose_accepted_sums_exceed_64_bits_needs_a_bound() {
+fn the_largest_task_needs_no_norm_bound() {
     let workspace = Workspace::new();
-    let command = "init task --dimension 9000000 --max-clients 500000";
-    workspace.expect_failure(command, 2, "set a norm_bound");
-    workspace.expect_success(&format!("{command} --norm-bound 1000000"));
+    workspace.expect_success("init task --dimension 33554432 --max-clients 500000");
+    assert_eq!(workspace.read_trust().task.parameters().norm_bound, None);
 }

@@ -40,7 +40,7 @@ fn a_new_task_takes_its_norm_bound_from_the_new_schema() {
     let text = (workspace.read_text("schema.json"))
         .replace("\"version\": 1", "\"version\": 2, \"noise_multiplier\": 0");
     workspace.write_file("schema.json", &text);
-    workspace.expect_success("migrate task");
+    workspace.expect_success("migrate task --abandon-unfinished-rounds");
     workspace.expect_success("init next --from task --schema schema.json");
     let trust = onesum_protocol::Trust::from_toml(&workspace.read_text("next/trust.toml")).unwrap();
     assert_eq!(
@@ -74,10 +74,11 @@ fn a_schema_of_each_build_of_release_0_3_matches_its_task_and_decodes_the_same_m
 
         let rebuilt = Schema::new(schema.parameters().clone()).unwrap();
         let mismatch = rebuilt.check_task(&workspace.read_trust().task).err();
-        assert_eq!(
-            mismatch,
-            (!states_noise).then_some(TaskMismatch::NoNoiseMultiplier)
-        );
+        let expected = match states_noise {
+            true => TaskMismatch::Version2,
+            false => TaskMismatch::NoNoiseMultiplier,
+        };
+        assert_eq!(mismatch, Some(expected));
         let command = "init next --schema schema.json";
         match states_noise {
             true => workspace.expect_success(command),

@@ -176,6 +176,7 @@ fn missing_deployment_and_missing_etcd_are_named() {
 #[test]
 fn role_that_cannot_start_fails_with_its_log() {
     let workspace = Workspace::with_deployment("--aggregators 1");
+    workspace.expect_success("format --config task/aggregator-0/config.toml");
     fs::remove_file(workspace.resolve("task/aggregator-0/receipt.key")).unwrap();
     let stderr = workspace.expect_failure("up task", 1, "aggregator-0 exited during start-up");
     assert!(stderr.contains("receipt.key"), "{stderr}");
