@@ -138,8 +138,9 @@ impl RustDevice {
         .unwrap();
         let result_directory =
             Path::new(&config.directory).join(fixture.trust.task.digest().to_string());
-        let receipt =
-            download_published_round(&Participant::new(config).unwrap(), &fixture, &published);
+        let participant = Participant::new(config.clone()).unwrap();
+        support::store_chain(&config, &fixture);
+        let receipt = download_published_round(&participant, &fixture, &published);
         fs::write(directory.join("receipt"), receipt).unwrap();
         Self {
             directory: directory.into(),

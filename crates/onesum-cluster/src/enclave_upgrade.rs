@@ -54,7 +54,8 @@ impl Deployment {
         if change == MeasurementChange::RetireOthers {
             require_measurement(&admin.inspect_replicas().await?, measurement)?;
         }
-        let edit_roster = |roster: &mut Roster| change.apply_to(&mut roster.measurements, measurement);
+        let edit_roster =
+            |roster: &mut Roster| change.apply_to(&mut roster.measurements, measurement);
         let signing = ledger.sign_roster_change(owner_keys.each_ref(), edit_roster);
         if let Some(request) = signing.await? {
             let path = self.authority_directory.join(layout::ROSTER_CHANGE_FILE);
@@ -105,17 +106,17 @@ impl MeasurementChange {
     }
 }
 
-    /// Devices refuse the round keys of a replica whose binary is retired.
-    fn require_measurement(
-        inspection: &ReplicaInspection,
-        measurement: Digest,
-    ) -> Result<(), ClusterError> {
-        let silent = (inspection.list_unreachable_replicas()).map(|index| (index, "does not answer"));
-        let outdated = (inspection.list_records())
-            .filter(|(_, records)| records.measurement != measurement)
-            .map(|(index, _)| (index, "runs another binary"));
-        match silent.chain(outdated).next() {
-            Some((index, reason)) => Err(ClusterError::BinaryInUse { index, reason }),
-            None => Ok(()),
-        }
+/// Devices refuse the round keys of a replica whose binary is retired.
+fn require_measurement(
+    inspection: &ReplicaInspection,
+    measurement: Digest,
+) -> Result<(), ClusterError> {
+    let silent = (inspection.list_unreachable_replicas()).map(|index| (index, "does not answer"));
+    let outdated = (inspection.list_records())
+        .filter(|(_, records)| records.measurement != measurement)
+        .map(|(index, _)| (index, "runs another binary"));
+    match silent.chain(outdated).next() {
+        Some((index, reason)) => Err(ClusterError::BinaryInUse { index, reason }),
+        None => Ok(()),
     }
+}

@@ -14,8 +14,8 @@ use onesum_aggregator::{
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
 use onesum_log::RecoveryBase;
 use onesum_protocol::{
-    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task,
-    TaskParameters, Trust, ValueType,
+    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust,
+    ValueType,
 };
 use onesum_quorum::LinkRequest;
 use onesum_transport::pki::Authority;
@@ -303,9 +303,12 @@ impl NewDeployment {
                 Role::Aggregator => {
                     writer.write_aggregator(placement, &self.receipt_key, &self.genesis)?
                 }
-                Role::Enclave => {
-                    writer.write_enclave(placement, &self.ceremony, &self.enclave_binary, &self.genesis)?
-                }
+                Role::Enclave => writer.write_enclave(
+                    placement,
+                    &self.ceremony,
+                    &self.enclave_binary,
+                    &self.genesis,
+                )?,
                 Role::Store => writer.write_store(placement)?,
                 Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,
             }

@@ -20,7 +20,8 @@ use tokio::time::sleep;
 use crate::cluster::{build_node_command, build_startup_error};
 use crate::process::{NodeProcess, set_credentials};
 use crate::{
-    Backend, ClusterError, Deployment, Node, Role, apply_pending_format, files, layout, manifest, ports, read_cluster_access,
+    Backend, ClusterError, Deployment, Node, Role, apply_pending_format, files, layout, manifest,
+    ports, read_cluster_access,
 };
 
 /// How long etcd may take to start and elect a leader.
@@ -75,7 +76,10 @@ impl Deployment {
 
     /// Formats the local backend of a deployment that has never been started.
     pub(crate) async fn format_local_storage(&self) -> Result<(), ClusterError> {
-        match (self.spec.topology.backend, self.find_aggregator_directory()?) {
+        match (
+            self.spec.topology.backend,
+            self.find_aggregator_directory()?,
+        ) {
             (Backend::Local, Some(directory)) => {
                 apply_pending_format(&directory.join(layout::CONFIG_FILE)).await
             }

@@ -68,7 +68,10 @@ impl Deployment {
     /// Returns the highest `recovery_count` that a replica in the deployment's directory was permitted.
     pub(crate) fn read_permitted_count(&self) -> Option<u32> {
         let paths = self.list_node_paths(Role::Enclave, layout::PLATFORM_SECRET_FILE);
-        (paths.iter().filter_map(|path| read_permitted_count(path).ok()?)).max()
+        (paths
+            .iter()
+            .filter_map(|path| read_permitted_count(path).ok()?))
+        .max()
     }
 
     /// Completes the ledger's pending link, and returns the trust with that link. On separate hosts it

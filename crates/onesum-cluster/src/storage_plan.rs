@@ -83,8 +83,7 @@ pub(crate) fn write_storage_plan(
 
 /// Lets the next start of the aggregator in `node_directory` format the storage.
 pub(crate) fn request_format(node_directory: &Path) -> Result<(), ClusterError> {
-    let text =
-        "The first start, or `onesum format`, applies the storage plan, and then deletes this file.\n";
+    let text = "The first start, or `onesum format`, applies the storage plan, and then deletes this file.\n";
     files::write_file(
         &node_directory.join(layout::PENDING_FORMAT_FILE),
         text,
@@ -106,7 +105,9 @@ pub fn cancel_pending_format(config_path: &Path) -> Result<(), ClusterError> {
 pub async fn apply_pending_format(config_path: &Path) -> Result<(), ClusterError> {
     let path = config_path.with_file_name(layout::PENDING_FORMAT_FILE);
     let marker = ignore_not_found(File::open(&path)).map_err(files::map_io_error("read", &path))?;
-    let Some(_lock) = marker.filter(|file| !matches!(file.try_lock(), Err(TryLockError::WouldBlock))) else {
+    let Some(_lock) =
+        marker.filter(|file| !matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    else {
         return Ok(());
     };
     let plan = files::read_toml(&config_path.with_file_name(StoragePlan::FILE_NAME))?;

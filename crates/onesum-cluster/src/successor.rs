@@ -97,9 +97,14 @@ fn find_clipping_bound(task: &Task) -> Option<u64> {
         Version::V3 => parameters.norm_bound,
         Version::V1 | Version::V2 => {
             let (dimension, value_bits) = (parameters.dimension as usize, parameters.value_bits);
-            v2::Layout::new(dimension, value_bits, parameters.max_clients, parameters.norm_bound)
-                .ok()?
-                .clipping_bound()
+            v2::Layout::new(
+                dimension,
+                value_bits,
+                parameters.max_clients,
+                parameters.norm_bound,
+            )
+            .ok()?
+            .clipping_bound()
         }
     }
 }

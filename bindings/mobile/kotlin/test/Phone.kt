@@ -19,6 +19,7 @@ import onesum.Participant
 import onesum.RoundResult
 import onesum.Step
 import onesum.UrlConnectionStack
+import onesum.awaitCheck
 import onesum.awaitModel
 import onesum.awaitResult
 import onesum.awaitRound
@@ -58,7 +59,12 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
         participant.runTransfer(stack, if (round == null) prepareUpload() else participant.resumeUpload(round))
         reachKillPoint("saved")
         val savedRound = participant.listUploads().single().round
-        participant.awaitResult(stack, savedRound, fullAudit = directory.resolve("audit").exists()).use(::saveResult)
+        val isAuditor = directory.resolve("audit").exists()
+        if (isAuditor) {
+            val report = participant.awaitCheck(stack, savedRound)
+            println("checked members=${report.memberCount} rows=${report.checkedRows.size} included=${report.isReceiptIncluded}")
+        }
+        participant.awaitResult(stack, savedRound, fullAudit = isAuditor).use(::saveResult)
     }
 
     /** Standard input and output stand in for the app's enrolment service. */

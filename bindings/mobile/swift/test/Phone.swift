@@ -1,6 +1,7 @@
 // The rest of an app around the sample of docs/mobile.md, which scripts/build-swift-test extracts.
 //
-// Usage: phone DIRECTORY WEIGHT foreground|background. It prints its verified result, and writes the mean.
+// Usage: phone DIRECTORY WEIGHT foreground|background|check. It prints its verified result, and writes the mean.
+// With `check` it only runs the routine check of round 1, in the background session.
 import Foundation
 import FoundationNetworking
 
@@ -22,7 +23,19 @@ enum Phone {
             printLine("enrol \(try participant.getPublicKey())")
             try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
         }
-        if CommandLine.arguments[3] == "background" {
+        if CommandLine.arguments[3] == "check" {
+            let transfers = BackgroundTransfers(participant: participant, identifier: "onesum") { _, outcome in
+                do {
+                    _ = try outcome.get()
+                    let check = try participant.checkRound(round: 1)
+                    printLine("checked rows=\(check.checkedRows.count) bytes=\(check.downloadedBytes)")
+                    exit(0)
+                } catch {
+                    report(error)
+                }
+            }
+            transfers.startInBackground(try participant.downloadSample(round: 1))
+        } else if CommandLine.arguments[3] == "background" {
             launchBackgroundTransfers(participant: participant).startInBackground(participant.findRound())
         } else {
             launchTransfers(participant: participant).start(participant.findRound())

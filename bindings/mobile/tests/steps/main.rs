@@ -17,7 +17,6 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use onesum_client::{WitnessFile, record_progress};
 use onesum_mobile::{
     HttpReply, HttpRequest, OnesumError, OpenRound, Participant, ParticipantConfig, Step,
 };
@@ -75,10 +74,8 @@ impl App {
         app
     }
 
-    /// Gives the device the fixture's chain, as its first transfer would.
     fn store_chain(&self) {
-        let file = WitnessFile(Path::new(&self.config.directory).join("device.json"));
-        record_progress(&file, &self.fixture.trust.task, None).unwrap();
+        support::store_chain(&self.config, &self.fixture);
     }
 
     fn launch(&self) -> Participant {

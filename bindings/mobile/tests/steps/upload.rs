@@ -30,11 +30,7 @@ fn receipt_is_kept_and_the_body_deleted() {
             .url
             .contains(&format!("{base_path}/rounds/2/updates/"))
     );
-    let (round, submission) = (app.fixture.derive_round(ROUND), read_submission(&request));
-    let prefix = app.fixture.parse_prefix(&round, &submission);
-    let mut validator = prefix.create_validator();
-    validator.update(&submission.body[round.body_offset()..]);
-    assert!(validator.finalize().is_ok() && prefix.verify_proof());
+    crate::support::assert_valid_submission(&app.fixture, &read_submission(&request));
     assert_status(&app, UploadStatus::Pending);
 
     app.grant_receipt(&request, &entry).unwrap();

@@ -7,7 +7,7 @@ pub mod jvm;
 use std::fs;
 use std::path::Path;
 
-use onesum_client::verify_outcome;
+use onesum_client::{WitnessFile, record_progress, verify_outcome};
 use onesum_mobile::{HttpReply, HttpRequest, Participant, ParticipantConfig, ReplyBody, Step};
 use onesum_protocol::api::{CurrentRound, ENTRY_HEADER, decode_base64, encode_base64};
 use onesum_protocol::testing::Fixture;
@@ -82,6 +82,21 @@ pub fn enrol_participant(participant: &Participant, fixture: &Fixture) {
         .unwrap();
 }
 
+/// Gives the device of `config` the fixture's chain, as its first transfer would.
+pub fn store_chain(config: &ParticipantConfig, fixture: &Fixture) {
+    let file = WitnessFile(Path::new(&config.directory).join("device.json"));
+    record_progress(&file, &fixture.trust.task, None).unwrap();
+}
+
+/// Checks the body and the proof of an upload to [`ROUND`], as the service does.
+pub fn assert_valid_submission(fixture: &Fixture, submission: &Submission) {
+    let round = fixture.derive_round(ROUND);
+    let prefix = fixture.parse_prefix(&round, submission);
+    let mut validator = prefix.create_validator();
+    validator.update(&submission.body[round.body_offset()..]);
+    assert!(validator.finalize().is_ok() && prefix.verify_proof());
+}
+
 /// Builds the body of the reply to `GET BASE/rounds/current`.
 pub fn announce_round(fixture: &Fixture, round: RoundNumber) -> Vec<u8> {
     announce_model(fixture, round, ModelDigest::NONE)
@@ -146,7 +161,7 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// Validates `submission` as the service does, for a round with `model_digest`.
+    /// Unmasks `submission` as the service does, for a round with `model_digest`.
     pub fn new(fixture: &Fixture, submission: Submission, model_digest: ModelDigest) -> Self {
         let round = fixture.derive_round(ROUND).with_model(model_digest);
         let mut members = MemberList::default();

@@ -41,7 +41,9 @@ pub use epochs::{build_ledger_start, build_witness, put_migrated_start};
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub(crate) use head::require_unchanged;
-pub use links::{LedgerTrust, LinkRecord, Links, begins_epoch, compute_epoch_digest, compute_epoch_ordinal};
+pub use links::{
+    LedgerTrust, LinkRecord, Links, begins_epoch, compute_epoch_digest, compute_epoch_ordinal,
+};
 pub use map::read_map;
 pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{

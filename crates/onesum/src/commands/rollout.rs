@@ -57,12 +57,19 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
         return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
     }
     let (change, next_step) = match arguments.retire {
-        false => (MeasurementChange::Add, "and run this command with --activate"),
-        true => (MeasurementChange::RetireOthers, "so that its launcher starts no other binary"),
+        false => (
+            MeasurementChange::Add,
+            "and run this command with --activate",
+        ),
+        true => (
+            MeasurementChange::RetireOthers,
+            "so that its launcher starts no other binary",
+        ),
     };
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let key_files = &arguments.owners.key_files;
-    let change = deployment.change_measurements(&program, &binary, change, key_files, request_permits);
+    let change =
+        deployment.change_measurements(&program, &binary, change, key_files, request_permits);
     report_step(&runtime::block_on(async { Ok(change.await?) })?, next_step)
 }
 

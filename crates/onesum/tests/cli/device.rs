@@ -190,6 +190,19 @@ fn a_published_round_and_an_aborted_one_are_verified_and_audited() {
     let sum = npy::read_sum(&workspace.resolve("published/sum.npy"), DIMENSION).unwrap();
     assert_eq!(sum, [999 * i64::from(i32::MAX) - 7; DIMENSION]);
     check_offline_verification(workspace, &sum);
+    let report = service.run_for_json("check 1 --receipt first.receipt --device device.json");
+    assert_eq!(
+        [
+            &report["outcome_digest"],
+            &report["receipt_included"],
+            &report["audited"]
+        ],
+        [&published["outcome_digest"], &json!(true), &json!(false)]
+    );
+    assert_ne!(report["checked_rows"], json!([]));
+    assert!((1_000..30_000).contains(&report["downloaded_bytes"].as_u64().unwrap()));
+    service.expect_failure("check 2 --wait --device device.json", 3, "");
+    service.expect_failure("check 3 --device device.json", 1, "add --wait");
 
     service.expect_failure(
         "result 2 --output aborted --wait --receipt first.receipt",
@@ -218,17 +231,17 @@ fn check_offline_verification(workspace: &Workspace, sum: &[i64]) {
     expect_rejection(
         "published/sum.npy",
         &npy::encode_sum(&[sum[0] + 1; DIMENSION]),
-        "the sum differs",
+        "sum.npy differs",
     );
     expect_rejection(
         "published/bundle.json",
-        br#"{"version": 2, "round": 2}"#,
-        "expected round 2",
+        br#"{"version": 3, "round": 2}"#,
+        "round 2",
     );
     for (path, expected_message) in [
         ("published/members.bin", "the member list differs"),
-        ("published/opening.bin", "the sum differs"),
-        ("published/outcome.bin", "invalid signature"),
+        ("published/result.bin", "the sum differs"),
+        ("published/outcome.bin", "is invalid"),
         ("first.receipt", "not authentic"),
     ] {
         let mut contents = fs::read(workspace.resolve(path)).unwrap();
@@ -318,10 +331,7 @@ fn a_round_admits_and_certifies_only_its_assigned_model() {
     }
     service.expect_failure(&format_assignment("other.bin", "trainer"), 1, "model");
 
-    let (submit, unused_device) = (
-        service.build_submit_command(5, "receipt"),
-        workspace.read_text("device.json"),
-    );
+    let submit = service.build_submit_command(5, "receipt");
     service.expect_failure(
         &submit,
         1,
@@ -329,7 +339,8 @@ fn a_round_admits_and_certifies_only_its_assigned_model() {
     );
     let expected = format!("round 1 expects model {model}");
     service.expect_failure(&format!("{submit} --model other.bin"), 1, &expected);
-    assert_eq!(workspace.read_text("device.json"), unused_device);
+    let device: Value = serde_json::from_str(&workspace.read_text("device.json")).unwrap();
+    assert_eq!(device["history"], json!([]));
     assert_eq!(
         service.run_for_json(&format!("{submit} --model model.bin"))["clipped"],
         false

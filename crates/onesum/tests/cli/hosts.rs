@@ -141,12 +141,7 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
 fn invalid_hosts_files_write_nothing() {
     let workspace = Workspace::new();
     for (original, replacement, expected_code, expected_message) in [
-        (
-            "[\"enclave\"]",
-            "[]",
-            2,
-            "5 enclave nodes; expected 4 or 6",
-        ),
+        ("[\"enclave\"]", "[]", 2, "5 enclave nodes; expected 4 or 6"),
         ("\"etcd\"", "\"etcd\", \"etcd\"", 2, "4 etcd nodes"),
         ("\"store\"", "\"store\", \"store\"", 2, "its own machine"),
         ("host-d", "host-c", 2, "two hosts are named host-c"),
@@ -397,19 +392,17 @@ fn run_with_permits(workspace: &Workspace, command: &str, replica_indexes: Range
         .lines()
         .map(Result::unwrap);
     let request = lines.next().unwrap();
-    let (path, _) = (request.strip_prefix("Copy ").and_then(|rest| rest.split_once(' '))).expect(&request);
+    let (path, _) = (request
+        .strip_prefix("Copy ")
+        .and_then(|rest| rest.split_once(' ')))
+    .expect(&request);
     for index in replica_indexes {
         assert!(
             process.0.try_wait().unwrap().is_none(),
             "replica {index} needed no permit"
         );
-        let config = format!(
-            "{}/enclave-{index}/config.toml",
-            HOST_NAMES[3 + index]
-        );
-        workspace.expect_success(&format!(
-            "permit {path} --config {config}"
-        ));
+        let config = format!("{}/enclave-{index}/config.toml", HOST_NAMES[3 + index]);
+        workspace.expect_success(&format!("permit {path} --config {config}"));
     }
     let output = Vec::from_iter(lines).join("\n");
     assert!(process.0.wait().unwrap().success(), "{output}");
@@ -434,9 +427,7 @@ fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     );
     assert_eq!(commands.len(), 3, "{output}");
     for command in commands {
-        workspace.expect_success(
-            &command.replace("CONFIG", "host-b/aggregator-1/config.toml"),
-        );
+        workspace.expect_success(&command.replace("CONFIG", "host-b/aggregator-1/config.toml"));
     }
 
     let trust = workspace.read_trust();
@@ -462,7 +453,10 @@ fn rollout_waits_for_permits_and_writes_only_the_files_to_copy() {
         workspace.expect_success(&format!("rotate-receipt-key task {suffix}"));
     }
     for (host, file) in [
-        ("host-a", ("aggregator-0/receipt.key", "task/authority/receipt.key")),
+        (
+            "host-a",
+            ("aggregator-0/receipt.key", "task/authority/receipt.key"),
+        ),
         ("host-d", ("enclave-0/onesum-enclave", "new-enclave")),
     ] {
         let host = workspace.resolve("task/hosts").join(host);
@@ -486,7 +480,10 @@ fn permit_needs_a_later_link_that_the_owners_of_this_task_signed() {
             fs::read(other.resolve("task/authority/recovery.bin")).unwrap(),
             "not signed by two",
         ),
-        (fs::read(workspace.resolve("task/authority/genesis.bin")).unwrap(), "it is the first genesis"),
+        (
+            fs::read(workspace.resolve("task/authority/genesis.bin")).unwrap(),
+            "it is the first genesis",
+        ),
         (b"text".to_vec(), "file.bin is invalid"),
     ] {
         workspace.write_file("file.bin", contents);

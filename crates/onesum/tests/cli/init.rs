@@ -29,10 +29,7 @@ fn defaults_describe_the_full_size_task() {
         (2_000_000, 32, 65_535, 1_000_000)
     );
     assert_eq!((trust.version, task.first_round.0), (3, 1));
-    assert_eq!(
-        (task.min_member_count, task.norm_bound),
-        (1_000, None)
-    );
+    assert_eq!((task.min_member_count, task.norm_bound), (1_000, None));
     assert_eq!(trust.tls_authority, None);
     assert!(
         workspace
@@ -117,11 +114,20 @@ fn a_schema_of_this_release_makes_a_float_task_whose_uploads_fit_the_replica_cou
     workspace.write_file("model.json", text);
     let output = workspace.expect_success("init task --schema model.json --replicas 6");
     let task = workspace.read_trust().task;
-    (onesum_tensors::Schema::from_json(text).unwrap().check_task(&task)).unwrap();
-    assert!(matches!(task.parameters().value_type, ValueType::Floats { .. }));
+    (onesum_tensors::Schema::from_json(text)
+        .unwrap()
+        .check_task(&task))
+    .unwrap();
+    assert!(matches!(
+        task.parameters().value_type,
+        ValueType::Floats { .. }
+    ));
     assert_eq!(task.voting_keys().len(), 6);
     let expected = format!("Each upload is {} bytes.", task.compute_upload_size(6));
-    assert!(output.contains(&expected) && output.contains("enclave-5"), "{output}");
+    assert!(
+        output.contains(&expected) && output.contains("enclave-5"),
+        "{output}"
+    );
 }
 
 #[test]
@@ -131,7 +137,8 @@ fn no_file_is_at_a_path_where_a_node_keeps_data() {
         let directory = workspace.resolve("task");
         for path in list_files(&directory) {
             let mut names = path.strip_prefix(&directory).unwrap().iter();
-            let is_data = |name| name == layout::STORAGE_DIRECTORY || name == layout::DATA_DIRECTORY;
+            let is_data =
+                |name| name == layout::STORAGE_DIRECTORY || name == layout::DATA_DIRECTORY;
             assert!(!names.any(is_data), "{}", path.display());
         }
     }
@@ -297,7 +304,9 @@ fn task_from_a_deployment_whose_ledger_is_down_names_the_settings_that_it_used()
 
 /// Formats the deployment in `directory`, and reads the settings in its cluster map.
 fn read_task_settings(workspace: &Workspace, directory: &str) -> TaskSettings {
-    workspace.expect_success(&format!("format --config {directory}/aggregator-0/config.toml"));
+    workspace.expect_success(&format!(
+        "format --config {directory}/aggregator-0/config.toml"
+    ));
     let config_path = workspace
         .resolve(directory)
         .join("aggregator-0/config.toml");

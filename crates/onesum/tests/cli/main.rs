@@ -1,6 +1,7 @@
 //! The operator's commands, run as real processes.
 
 mod bench;
+mod checks;
 mod device;
 mod enroll;
 #[path = "../support/haproxy.rs"]

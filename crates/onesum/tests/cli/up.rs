@@ -9,7 +9,9 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{ChildGuard, Workspace, is_alive, list_files, probe_url, read_process_field, send_signal};
+use crate::support::{
+    ChildGuard, Workspace, is_alive, list_files, probe_url, read_process_field, send_signal,
+};
 
 fn is_offering_round(workspace: &Workspace, aggregator: &ProcessEntry) -> bool {
     let trust = workspace.read_trust();
@@ -298,13 +300,27 @@ fn local_deployment_starts_node_by_node_without_a_format_command() {
     let workspace = Workspace::with_deployment("--aggregators 1");
     let start_node = |name: &str| {
         let role = name.split_once('-').unwrap().0;
-        let mut command = workspace.build_command(&format!("{role} --config task/{name}/config.toml"));
+        let mut command =
+            workspace.build_command(&format!("{role} --config task/{name}/config.toml"));
         ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
     };
-    let _nodes = ["aggregator-0", "enclave-0", "enclave-1", "enclave-2", "enclave-3"].map(start_node);
+    let _nodes = [
+        "aggregator-0",
+        "enclave-0",
+        "enclave-1",
+        "enclave-2",
+        "enclave-3",
+    ]
+    .map(start_node);
     let url = format!("http://127.0.0.1:{}/readyz", workspace.get_base_port());
-    wait_until("the aggregator is ready", || probe_url(&workspace.read_trust(), &url));
-    assert!(!workspace.resolve("task/aggregator-0/format.pending").exists());
+    wait_until("the aggregator is ready", || {
+        probe_url(&workspace.read_trust(), &url)
+    });
+    assert!(
+        !workspace
+            .resolve("task/aggregator-0/format.pending")
+            .exists()
+    );
 }
 
 #[test]

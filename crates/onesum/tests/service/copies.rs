@@ -13,9 +13,9 @@ use onesum_cluster::{Backend, layout};
 use onesum_launcher::{
     PermitScope, STATE_FILE_NAME, StateFile, StoredState, get_memory_directory, grant_permit,
 };
+use onesum_protocol::api::{STATUS_PATH, Status, build_outcome_path};
 use onesum_protocol::{Document, ROUNDS_PER_RECOVERY, RoundNumber};
 use onesum_quorum::LinkRequest;
-use onesum_protocol::api::{STATUS_PATH, Status, build_outcome_path};
 use onesum_testing::wait_until_async;
 
 use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
@@ -107,7 +107,13 @@ async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
     service.start_nodes().await;
     let repeated_round = service.wait_for_round(1).await.round;
     let [original_keys, repeated_keys] = [original_round, repeated_round].map(|round| {
-        BTreeSet::from_iter(round.round_keys().iter().flatten().map(|key| key.to_bytes()))
+        BTreeSet::from_iter(
+            round
+                .round_keys()
+                .iter()
+                .flatten()
+                .map(|key| key.to_bytes()),
+        )
     });
     assert!(original_keys.len() >= 3 && original_keys.is_disjoint(&repeated_keys));
     submit_update(&service, 1).unwrap_err();
@@ -371,13 +377,17 @@ pub fn erase_host_memory(service: &Service) {
 pub fn renew_permits(service: &Service) {
     let proposal = read_genesis(service).to_proposal();
     for name in ENCLAVES {
-        let path = (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
+        let path =
+            (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
         fs::remove_file(path.with_extension("recovery")).unwrap();
         grant_permit(&path, &proposal, PermitScope::Directory).unwrap();
     }
 }
 
 pub fn read_genesis(service: &Service) -> LinkRequest {
-    let path = service.workspace.resolve("task/authority").join(layout::GENESIS_FILE);
+    let path = service
+        .workspace
+        .resolve("task/authority")
+        .join(layout::GENESIS_FILE);
     LinkRequest::from_bytes(&fs::read(path).unwrap()).unwrap()
 }

@@ -64,7 +64,11 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
     // The difference of these sets' sums would be the first phone's update.
     let quorum = service.connect_quorum(trust.clone());
     let second_set = certify_phones(&quorum, &round, &phones[1..]).await;
-    let first_set = [certify_phones(&quorum, &round, &phones[..1]).await, second_set.clone()].concat();
+    let first_set = [
+        certify_phones(&quorum, &round, &phones[..1]).await,
+        second_set.clone(),
+    ]
+    .concat();
 
     let release_key = async |service: &Service, batches: &[StoredBatch]| {
         release_batches(&service.connect_quorum(trust.clone()), &round, batches).await

@@ -218,7 +218,17 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     empty_directory(&service.cluster.get_data_directory(ENCLAVES[3]));
     service.cluster.start(ENCLAVES[3]).unwrap();
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    let fetch_epoch = async || Some(quorum.inspect_replica(3).await.ok()?.trust.task.epoch_number());
+    let fetch_epoch = async || {
+        Some(
+            quorum
+                .inspect_replica(3)
+                .await
+                .ok()?
+                .trust
+                .task
+                .epoch_number(),
+        )
+    };
     wait_for_value(fetch_epoch).await;
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));

@@ -7,7 +7,9 @@ use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
-use onesum_protocol::{Device, Hashable, MAX_BATCH_SIZE, Receipt, Release, Round, Trust, UploadPrefix};
+use onesum_protocol::{
+    Device, Hashable, MAX_BATCH_SIZE, Receipt, Release, Round, Trust, UploadPrefix,
+};
 use onesum_quorum::testing::MemoryBatches;
 use onesum_quorum::{Quorum, QuorumError, StoredBatch};
 use rand::prelude::*;
@@ -39,7 +41,11 @@ pub fn prepare_phones(round: &Round, devices: &[Device]) -> Vec<Arc<Phone>> {
 }
 
 /// Has the replicas certify the uploads of `phones`, as an aggregator does.
-pub async fn certify_phones(quorum: &Quorum, round: &Round, phones: &[Arc<Phone>]) -> Vec<StoredBatch> {
+pub async fn certify_phones(
+    quorum: &Quorum,
+    round: &Round,
+    phones: &[Arc<Phone>],
+) -> Vec<StoredBatch> {
     let parse_prefix = |phone: &Arc<Phone>| {
         let PreparedUpload { ticket, body, .. } = &phone.upload;
         UploadPrefix::parse(round, &ticket.entry, &body[..round.body_offset()]).unwrap()
@@ -54,11 +60,17 @@ pub async fn certify_phones(quorum: &Quorum, round: &Round, phones: &[Arc<Phone>
 }
 
 /// Asks the replicas for the sums of the members of `batches`, as a finalizer does.
-pub async fn release_batches(quorum: &Quorum, round: &Round, batches: &[StoredBatch]) -> Result<Release, QuorumError> {
+pub async fn release_batches(
+    quorum: &Quorum,
+    round: &Round,
+    batches: &[StoredBatch],
+) -> Result<Release, QuorumError> {
     let source = Arc::new(MemoryBatches::default());
     (batches.iter()).for_each(|batch| source.push_batch(round.number(), batch.clone()));
     let members = source.get_members(round.number());
-    Ok(apply_timeout(quorum.release_sums(round, &members, source)).await?.release)
+    Ok(apply_timeout(quorum.release_sums(round, &members, source))
+        .await?
+        .release)
 }
 
 /// Starts an upload, with the client's retries, in a task of its own.

@@ -140,4 +140,3 @@ async fn rebooted_deployment_decides_once_an_operator_confirms() {
     service.run_operator_command("confirm");
     service.publish_round(&cohort).await;
 }
-

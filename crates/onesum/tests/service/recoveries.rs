@@ -7,8 +7,8 @@ use onesum_cluster::Backend;
 use onesum_testing::wait_until_async;
 
 use crate::copies::{
-    FIRST_RECOVERED_ROUND, copy_contents, erase_host_memory, read_genesis, renew_permits, stop_nodes,
-    wait_for_epoch, wait_for_halt,
+    FIRST_RECOVERED_ROUND, copy_contents, erase_host_memory, read_genesis, renew_permits,
+    stop_nodes, wait_for_epoch, wait_for_halt,
 };
 use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
 

@@ -60,7 +60,9 @@ async fn restored_storage_aborts_a_round_whose_release_is_certified() {
     service.kill_nodes(&AGGREGATORS);
     let quorum = service.connect_quorum(service.workspace.read_trust());
     let batches = certify_phones(&quorum, &cohort.round, &phones).await;
-    let release = release_batches(&quorum, &cohort.round, &batches).await.unwrap();
+    let release = release_batches(&quorum, &cohort.round, &batches)
+        .await
+        .unwrap();
 
     snapshot.restore(&mut service);
     assert_only_round_1_is_lost(&mut service).await;
@@ -285,9 +287,11 @@ impl Partition {
 
     fn restart_aggregators(&self, service: &mut Service, reachable_indexes: Range<usize>) {
         let silent_url = format!("https://{}", self.listener.local_addr().unwrap());
-        let urls = Vec::from_iter((self.enclave_urls.iter().enumerate()).map(|(index, url)| match reachable_indexes.contains(&index) {
-            true => url.clone(),
-            false => silent_url.parse().unwrap(),
+        let urls = Vec::from_iter((self.enclave_urls.iter().enumerate()).map(|(index, url)| {
+            match reachable_indexes.contains(&index) {
+                true => url.clone(),
+                false => silent_url.parse().unwrap(),
+            }
         }));
         service.kill_nodes(&AGGREGATORS);
         for name in AGGREGATORS {

@@ -73,7 +73,10 @@ async fn receipt_key_changes_during_a_round() {
 #[tokio::test(flavor = "multi_thread")]
 async fn enclave_is_upgraded_during_a_round_for_devices_with_their_first_trust_file() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    let (client, first_trust) = (service.build_client(), service.workspace.read_text("task/trust.toml"));
+    let (client, first_trust) = (
+        service.build_client(),
+        service.workspace.read_text("task/trust.toml"),
+    );
     service.workspace.write_file("first.toml", first_trust);
     let old_cohort = service.fill_round(1, FLOOR).await;
     service.publish_round(&old_cohort).await;
@@ -111,7 +114,11 @@ async fn enclave_is_upgraded_during_a_round_for_devices_with_their_first_trust_f
     workspace.expect_success("enroll task --count 1 --output devices");
     workspace.write_file("update.npy", npy::encode_sum(&update));
     let device = list_files(&workspace.resolve("devices")).remove(0);
-    let options = format!("--trust first.toml --url {} --device {} --receipt r", service.get_url(), device.display());
+    let options = format!(
+        "--trust first.toml --url {} --device {} --receipt r",
+        service.get_url(),
+        device.display()
+    );
     workspace.expect_success(&format!("submit update.npy {options}"));
     let receipt = Receipt::from_bytes(&fs::read(workspace.resolve("r")).unwrap());
     cohort.receipts.push(receipt.unwrap());
@@ -123,16 +130,23 @@ async fn enclave_is_upgraded_during_a_round_for_devices_with_their_first_trust_f
     for cohort in [&old_cohort, &cohort] {
         cohort.assert_published(&client).await;
     }
-    service.restart_in_turn(&[&AGGREGATORS[..], &ENCLAVES].concat()).await;
+    service
+        .restart_in_turn(&[&AGGREGATORS[..], &ENCLAVES].concat())
+        .await;
     service.fill_round(3, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn enclave_is_upgraded_while_the_deployment_is_stopped() {
     let mut service = Service::create(build_options(Backend::Local));
-    let (client, measurement) = (service.build_client(), service.workspace.write_new_enclave_binary());
+    let (client, measurement) = (
+        service.build_client(),
+        service.workspace.write_new_enclave_binary(),
+    );
     for option in ["", "--activate", "--retire"] {
-        (service.workspace).expect_success(&format!("upgrade-enclave task --binary new-enclave {option}"));
+        (service.workspace).expect_success(&format!(
+            "upgrade-enclave task --binary new-enclave {option}"
+        ));
     }
     service.start_nodes().await;
     service.wait_for_attestation(measurement).await;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use onesum_cluster::{Backend};
+use onesum_cluster::Backend;
 use onesum_storage::{BucketConfig, StoreAddress};
 use onesum_testing::find_program;
 use onesum_transport::pki::{Authority, CertificateUsage};

@@ -13,8 +13,8 @@ use onesum_client::{
     hash_model_file, prepare_upload,
 };
 use onesum_cluster::{Backend, Deployment, InitOptions, PortReservation};
+use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{CHECK_IN_PATH, CheckInReply, ErrorCode, build_model_file_path};
-use onesum_protocol::{RoundNumber};
 use onesum_quorum::StoredBatch;
 use onesum_tensors::{Tensor, format_safetensors};
 use onesum_testing::wait_until_async;
@@ -352,8 +352,14 @@ async fn server_that_sends_one_device_another_model_gets_no_sum_with_that_device
     service.kill_nodes(&AGGREGATORS);
     let rounds = [&model, &tailored].map(|file| open.round.clone().with_model(file.digest()));
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    let victim = &certify_phones(&quorum, &rounds[1], &[Arc::new(Phone { update, upload })]).await[..];
-    let others = &certify_phones(&quorum, &rounds[0], &service.prepare_phones(&rounds[0], FLOOR)).await[..];
+    let victim =
+        &certify_phones(&quorum, &rounds[1], &[Arc::new(Phone { update, upload })]).await[..];
+    let others = &certify_phones(
+        &quorum,
+        &rounds[0],
+        &service.prepare_phones(&rounds[0], FLOOR),
+    )
+    .await[..];
     let release_key = async |round, batches: &[&[StoredBatch]]| {
         let quorum = service.connect_quorum(service.workspace.read_trust());
         release_batches(&quorum, round, &batches.concat()).await

@@ -149,6 +149,14 @@ fn killed_phones_join_a_published_round() {
     }
 
     let [killed, _, unaware, android] = &members;
+    assert!(
+        android
+            .log
+            .iter()
+            .any(|line| line == "checked members=1000 rows=4 included=true"),
+        "{:#?}",
+        android.log
+    );
     let is_at_cache = |(url, _): &(&str, &str)| url.starts_with(download_url.as_str());
     for (method, url_part, expected) in [
         ("GET", "/check-in", true),
@@ -203,7 +211,8 @@ fn kill_during_preparation(phone: &mut Phone) {
 pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool) -> Cluster {
     let options = InitOptions {
         dimension: schema.dimension() as u32,
-        norm_bound: schema.select_norm_bound(None).ok(),
+        norm_bound: schema.select_norm_bound(None).ok().flatten(),
+        value_type: schema.value_type(),
         schema_digest: Some(schema.digest()),
         round_seconds: 3_600,
         tls,

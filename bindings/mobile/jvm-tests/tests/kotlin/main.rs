@@ -37,12 +37,7 @@ fn upload_matches_its_commitment_although_another_thread_writes_the_buffer() {
         body,
         is_clipped: false,
     };
-    assert_eq!(
-        fixture
-            .sum_submissions(&fixture.derive_round(ROUND), &[submission])
-            .err(),
-        None
-    );
+    support::assert_valid_submission(&fixture, &submission);
 }
 
 #[test]
@@ -73,6 +68,7 @@ fn create_enrolled_directory(element_count: usize) -> (TempDir, Fixture) {
     write_inputs(path, &config, &support::generate_tensor(element_count, 1));
     let announcement = support::announce_round(&fixture, ROUND);
     fs::write(path.join("current.json"), announcement).unwrap();
-    support::enrol_participant(&Participant::new(config).unwrap(), &fixture);
+    support::enrol_participant(&Participant::new(config.clone()).unwrap(), &fixture);
+    support::store_chain(&config, &fixture);
     (directory, fixture)
 }

@@ -118,4 +118,25 @@ fn swift_phones_join_a_published_round() {
     for (phone, _) in &phones {
         assert!(phone.read_output::<u8>("mean.bin") == expected.as_bytes());
     }
+
+    let mut auditor = install_phone(&cluster, &schema, "url-session", MEMBER_PHONE_COUNT + 1);
+    let mut command = Command::new(build_target_path("mobile/swift-phone"));
+    let mut process = Jvm::spawn_command(command.arg(&auditor.directory).args(["1", "check"]));
+    assert!(
+        auditor
+            .read_line(&mut process)
+            .unwrap()
+            .starts_with("enrol ")
+    );
+    let line = auditor.read_line(&mut process).unwrap();
+    let byte_count: usize = line
+        .strip_prefix("checked rows=4 bytes=")
+        .expect(&line)
+        .parse()
+        .unwrap();
+    let outcome = runtime.block_on(client.fetch_outcome(RoundNumber::FIRST, Wait::NonBlocking));
+    let file = runtime
+        .block_on(client.download_sum(&outcome.unwrap()))
+        .unwrap();
+    assert!(byte_count < file.len(), "the session has omitted Range");
 }

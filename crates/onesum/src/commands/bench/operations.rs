@@ -6,8 +6,8 @@ use anyhow::{Context, ensure};
 use onesum_crypto::{MaskedSum, ReplicaSum, SeedChecker};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    BatchSigner, CertifiedBatch, Digest, Document, MemberList, Release, Round,
-    RoundNumber, Submission, UploadPrefix, VerifiedOutcome, open_sum, prepare_submission,
+    BatchSigner, CertifiedBatch, Digest, Document, MemberList, Release, Round, RoundNumber,
+    Submission, UploadPrefix, VerifiedOutcome, open_sum, prepare_submission,
 };
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -82,16 +82,28 @@ impl Workload {
 
     fn measure_submission(&self) -> anyhow::Result<Measurement> {
         let (device, round) = (self.fixture.derive_device(0), &self.round);
-        let prepare = || Ok(prepare_submission(round, &device, &self.update, &mut rand::rng())?);
+        let prepare = || {
+            Ok(prepare_submission(
+                round,
+                &device,
+                &self.update,
+                &mut rand::rng(),
+            )?)
+        };
         Ok(time_operation("client: mask, prove and sign", prepare)?.into())
     }
 
     fn measure_row_check(&self) -> anyhow::Result<Measurement> {
         let check_rows = || {
-            let range = self.outcome.locate_index().context("the result has no index")?;
+            let range = self
+                .outcome
+                .locate_index()
+                .context("the result has no index")?;
             let index = self.outcome.verify_index(&self.result[range])?;
             for row_index in index.sample_rows(SAMPLED_ROW_COUNT, &rand::random()) {
-                let range = index.locate_row(row_index).context("the index lacks a row")?;
+                let range = index
+                    .locate_row(row_index)
+                    .context("the index lacks a row")?;
                 index.check_row(row_index, &self.result[range])?;
             }
             Ok(())
@@ -170,17 +182,25 @@ impl Workload {
         Ok(time_operation("aggregator: unmask one round", unmask)?.into())
     }
 
-    fn measure_vote(&self, name: &'static str, verifies_proofs: bool) -> anyhow::Result<Measurement> {
+    fn measure_vote(
+        &self,
+        name: &'static str,
+        verifies_proofs: bool,
+    ) -> anyhow::Result<Measurement> {
         let Self { fixture, round, .. } = self;
         let signer = BatchSigner {
             round,
-            link_digest: round.task().link_digest().context("the task has no genesis")?,
+            link_digest: round
+                .task()
+                .link_digest()
+                .context("the task has no genesis")?,
             replica_index: 0,
             round_key: &fixture.derive_round_key(round.number(), 0),
             voting_key: &fixture.voting_keys[0],
             seed_checker: &SeedChecker::new(&round.to_parameters())?,
         };
-        let views = (self.submissions.iter()).map(|one| fixture.parse_prefix(round, one).to_view(0));
+        let views =
+            (self.submissions.iter()).map(|one| fixture.parse_prefix(round, one).to_view(0));
         let views = Vec::from_iter(views);
         let timing = time_operation(name, || {
             let reply = signer.sign_batch(&views, verifies_proofs)?;
