@@ -121,7 +121,15 @@ impl BatchVerifier {
         let mut table = Generators::get().list_addends(row_length);
         let mut scalars = vec![[0; 4]; table.len()];
         let (mut sums, mut value) = (vec![[0; 8]; row_length + 1], Scalar::ZERO);
-        for equation in self.equations[range].iter().flatten() {
+        let equations = self.equations[range].iter().flatten();
+        // Growing by doubling would take megabytes more of a replica's memory.
+        let point_count = equations
+            .clone()
+            .map(|equation| equation.points.len())
+            .sum();
+        table.reserve_exact(point_count);
+        scalars.reserve_exact(point_count);
+        for equation in equations {
             add_scaled_row(&mut sums, &equation.opening, equation.weights[0]);
             add_scaled_row(
                 &mut sums[row_length..],

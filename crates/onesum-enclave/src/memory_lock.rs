@@ -93,7 +93,7 @@ pub(crate) fn lock_heap_growth() {
 #[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
 fn configure_heap(is_all_locked: bool) {
     let min_mapped_bytes = match is_all_locked {
-        true => 2 << 20,
+        true => 1 << 20,
         false => MIN_UNLOCKED_BYTES,
     };
     // SAFETY: `mallopt` only sets a parameter, and no other thread exists that could read it.

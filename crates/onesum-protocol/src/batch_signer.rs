@@ -31,9 +31,10 @@ pub struct BatchSigner<'a> {
 
 impl BatchSigner<'_> {
     /// Rejects single `uploads`, and votes on the rest. With `verifies_proofs` it votes as a verifier.
+    /// Each upload is freed once it is checked, which bounds a replica's memory.
     pub fn sign_batch(
         &self,
-        uploads: &[UploadView],
+        uploads: Vec<UploadView>,
         verifies_proofs: bool,
     ) -> Result<BatchReply, BatchError> {
         check_batch_size(uploads.len())?;
@@ -49,12 +50,12 @@ impl BatchSigner<'_> {
             .transpose()?;
         let (mut device_ids, mut accepted_indexes, mut rejections) =
             (BTreeSet::new(), Vec::new(), Vec::new());
-        for (upload, index) in uploads.iter().zip(0_u8..) {
+        for (upload, index) in uploads.into_iter().zip(0_u8..) {
             let entry = &upload.member.entry;
             let is_entry_valid = (are_entries_valid || round.validate_entry(entry).is_ok())
                 && device_ids.insert(entry.device_id());
             let verdict = match is_entry_valid {
-                true => self.check_seeds(&parameters, upload),
+                true => self.check_seeds(&parameters, &upload),
                 false => Err(UploadRejection::Entry),
             };
             match verdict {

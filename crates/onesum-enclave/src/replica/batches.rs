@@ -64,7 +64,7 @@ impl Replica {
                     voting_key: &voting_key,
                     seed_checker,
                 };
-                signer.sign_batch(&uploads, verifies_proofs)
+                signer.sign_batch(uploads, verifies_proofs)
             });
             (reply.map(Reply::Batch)).map_err(|error| Refusal::Malformed(error.to_string()))
         })))

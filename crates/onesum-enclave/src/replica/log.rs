@@ -163,14 +163,13 @@ impl Replica {
     /// Erases what belonged to a member. A replaced process takes a new key unless it has been a voter
     /// and its successor may be running: the two would then displace each other.
     fn leave_log(&mut self) {
-        let was_voter = std::mem::take(&mut self.is_caught_up);
-        self.state.membership = None;
+        (self.state.membership, self.is_caught_up) = (None, false);
         self.accumulators.clear();
         let own_index = usize::from(self.config.replica_index);
         let has_successor = (self.log.state())
             .is_some_and(|held| matches!(held.state().ballot_keys.get(own_index), Some(Some(_))));
         if self.log.is_replaced()
-            && !(was_voter && has_successor)
+            && !(self.has_been_voter && has_successor)
             && let Some((seed, attestation)) = self.spare_key.take()
             && let Ok(log) = onesum_log::Replica::restore(
                 self.config.clone(),

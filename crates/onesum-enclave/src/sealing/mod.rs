@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use self::earlier_formats::{StateV1, StateV2, StateV3, StateV4};
 use crate::Secret;
+use crate::host::encode_exactly;
 use crate::state::DurableState;
 
 const SEALING_KEY_CONTEXT: &str = "onesum v3 sealing key";
@@ -73,11 +74,7 @@ impl Sealer {
         log_record: &[u8],
         randomness: &Secret,
     ) -> Vec<u8> {
-        let content = (self.binding, state, log_record);
-        // Sized first, because growing would leave copies of the ratchets in freed memory.
-        let plaintext_size = borsh::object_length(&content).expect("the state has a length");
-        let mut plaintext = Zeroizing::new(Vec::with_capacity(plaintext_size));
-        (content.serialize(&mut *plaintext)).expect("writing to a vector succeeds");
+        let plaintext = Zeroizing::new(encode_exactly(&(self.binding, state, log_record)));
         let nonce: [u8; 24] = std::array::from_fn(|index| randomness.as_bytes()[index]);
         let payload = SealedState::<CURRENT_VERSION>::attach_header(&plaintext);
         let ciphertext = (self.cipher.encrypt(&nonce.into(), payload))

@@ -286,7 +286,11 @@ fn replaced_voter_erases_its_ratchet_and_never_displaces_its_successor() {
     );
     let adoption = build_adoption(deployment.state().certified());
     replaced.handle_request(&adoption);
-    assert_eq!(replaced.get_status().role, Role::Replaced);
+    let mut later = deployment.clone();
+    later.abort_round();
+    let mut still_replaced = replaced.clone();
+    still_replaced.handle_request(&build_adoption(later.state().certified()));
+    assert_eq!(still_replaced.get_status().role, Role::Replaced);
     assert!(!crate::sealing::holds_secret(&replaced, &link));
     let target_digest = deployment.state().digest();
     assert_eq!(

@@ -45,7 +45,8 @@ impl Fixture {
             seed_checker: &SeedChecker::new(&round.to_parameters())
                 .expect("randomness is available"),
         };
-        (signer.sign_batch(uploads, verifies_proofs)).expect("the test's batch has a valid size")
+        (signer.sign_batch(uploads.to_vec(), verifies_proofs))
+            .expect("the test's batch has a valid size")
     }
 
     /// Has the first replicas check the valid `submissions`, which are sealed to this fixture's round keys.

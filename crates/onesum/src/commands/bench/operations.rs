@@ -203,7 +203,7 @@ impl Workload {
             (self.submissions.iter()).map(|one| fixture.parse_prefix(round, one).to_view(0));
         let views = Vec::from_iter(views);
         let timing = time_operation(name, || {
-            let reply = signer.sign_batch(&views, verifies_proofs)?;
+            let reply = signer.sign_batch(views.clone(), verifies_proofs)?;
             ensure!(reply.rejections.is_empty(), "a valid upload was rejected");
             Ok(())
         })?;
