@@ -16,6 +16,7 @@ pub struct RoundKeyStatement {
     /// The round.
     pub descriptor_digest: Digest,
     /// The encoded [`RoundPublicKey`].
+    #[borsh(deserialize_with = "crate::codec::read_bytes")]
     pub public_key: Vec<u8>,
     /// The process that holds the private key.
     pub attestation: Attestation,

@@ -2,7 +2,8 @@
 //!
 //! Borsh is canonical, so a value has exactly one encoding and decoding rejects trailing bytes.
 
-use std::{fmt, io};
+use std::fmt;
+use std::io::{self, Read as _};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hex::FromHexError;
@@ -64,6 +65,15 @@ pub(crate) fn decode_or_convert<T: Document, Old: BorshDeserialize>(
 
 pub(crate) fn read_field<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
     T::deserialize_reader(reader)
+}
+
+/// Decodes a `Vec<u8>`. Borsh's own decoder allocates up to 1 MiB from the length, before it reads a byte.
+pub(crate) fn read_bytes(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
+    let (length, mut bytes) = (read_field::<u32>(reader)?, Vec::new());
+    match io::Read::take(reader, length.into()).read_to_end(&mut bytes)? == length as usize {
+        true => Ok(bytes),
+        false => Err(io::ErrorKind::UnexpectedEof.into()),
+    }
 }
 
 fn decode_payload<T: Document>(payload: &[u8]) -> Result<T, DecodeError> {

@@ -31,6 +31,7 @@ pub enum LinkKind {
         /// The digest of that state.
         base_digest: Digest,
         /// The replicas that take no part, in strictly ascending order.
+        #[borsh(deserialize_with = "crate::codec::read_bytes")]
         absent_indexes: Vec<u8>,
         /// Random, so that two copies of one deployment recover to different links.
         nonce: [u8; 32],

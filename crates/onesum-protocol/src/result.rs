@@ -202,6 +202,7 @@ pub struct FraudProof {
     /// The outcome.
     pub certificate: Certificate<Outcome>,
     /// The result's index, the row's index as a `u32`, and the row.
+    #[borsh(deserialize_with = "crate::codec::read_bytes")]
     pub evidence: Vec<u8>,
 }
 

@@ -431,7 +431,7 @@ impl Model for LogModel {
             Property::always(ONE_OUTCOME, |model: &Self, system| {
                 model.has_unique_values(system, |held| {
                     let outcome = &held.certified().outcomes.get(&get_task_id(0))?.statement;
-                    Some((outcome.descriptor.round, outcome.clone()))
+                    Some((outcome.descriptor.round, *outcome))
                 })
             }),
             Property::always(PROGRESS, |model: &Self, system: &System| {

@@ -1,29 +1,36 @@
-//! A named input with the step of `docs/protocol.md` that must reject it.
+//! A named input with the step of `spec/protocol.md` that must reject it.
 
 use onesum_protocol::Trust;
 use serde::{Deserialize, Serialize};
 
-/// A verification step, named as in `docs/protocol.md`.
+/// A verification step, named as in `spec/protocol.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
     Decode,
     Certificate,
-    IdentitySignature,
-    IdentityBinding,
+    LastLink,
+    KeyCount,
+    KeyIndex,
+    KeyBinding,
+    KeySignature,
+    Deployment,
     Measurement,
     MemoryCap,
+    KeyEncoding,
     Credential,
     EntrySignature,
     DeviceKey,
-    Encapsulation,
     Selection,
-    Commitment,
+    EntryVersion,
     Round,
     MemberCount,
     Released,
     Chain,
     SumDigest,
+    Row,
+    RunNorm,
+    Fraud,
     OpeningEncoding,
     Range,
     Opening,
@@ -43,6 +50,12 @@ pub enum Step {
     InclusionProof,
     ReceiptedEntry,
     Model,
+    LinkPrevious,
+    LinkOwners,
+    LinkProposal,
+    LinkBoundary,
+    LinkVotes,
+    ChainTask,
     EpochCount,
     EpochLink,
     EpochSignature,

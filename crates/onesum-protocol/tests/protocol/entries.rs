@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 
 use crate::case::{Case, Hex, Input, Step, alter, assert_cases, flip_each_byte};
-use crate::encapsulation::{add_to_prime, list_weak_encapsulations};
 use crate::scenario::{FIXTURE, PUBLISHED, ROUND, find_first_selected, prepare, sign_again};
 
 /// An entry for [`ROUND`].
@@ -26,30 +25,35 @@ impl From<Entry> for EntryInput {
 }
 
 impl Input for EntryInput {
-    fn check(&self, trust: &Trust) -> Result<(), Step> {
-        let descriptor = Descriptor {
-            task_digest: trust.task.for_round(ROUND.number()).digest(),
-            ..*ROUND.descriptor()
-        };
-        let round = Round::from_trusted_descriptor(trust.task.clone(), descriptor)
-            .with_model(ROUND.model_digest());
+    fn check(&self, _: &Trust) -> Result<(), Step> {
+        self.check_for_round(&ROUND)
+    }
+}
+
+impl EntryInput {
+    pub fn check_for_round(&self, round: &Round) -> Result<(), Step> {
         let verdict = round.validate_entry(&self.entry.decode()?);
         verdict.map(drop).map_err(|error| match error {
+            EntryError::OtherVersion => Step::EntryVersion,
             EntryError::InvalidCredential => Step::Credential,
             EntryError::InvalidSignature => Step::EntrySignature,
             EntryError::WeakDeviceKey => Step::DeviceKey,
-            EntryError::WeakEncapsulation => Step::Encapsulation,
             EntryError::NotSelected => Step::Selection,
-            EntryError::InvalidCommitment => Step::Commitment,
         })
     }
+}
+
+/// Encodes `2^255 - 19 + offset`.
+fn add_to_prime(offset: i8) -> [u8; 32] {
+    alter(&[0xff; 32], |bytes| {
+        (bytes[0], bytes[31]) = (0xed_u8.strict_add_signed(offset), 0x7f)
+    })
 }
 
 pub fn build_cases() -> Vec<Case<EntryInput>> {
     let device = FIXTURE.derive_device(find_first_selected());
     let valid = prepare(&ROUND, find_first_selected()).entry;
     let edit = |edit: &dyn Fn(&mut Entry)| alter(&valid, edit).into();
-    let sign = |edit: &dyn Fn(&mut Entry)| sign_again(&device, &alter(&valid, edit)).into();
     let mut devices = (0..).map(|index| FIXTURE.derive_device(index));
     let unselected = devices
         .find(|device| !ROUND.is_selected(device.id()))
@@ -62,21 +66,17 @@ pub fn build_cases() -> Vec<Case<EntryInput>> {
     let later_entry = Entry::sign(
         &later_round,
         &device,
-        valid.encapsulation,
-        valid.commitment,
-        valid.body_digest,
+        valid.header_digest,
+        valid.proof_digest,
     );
 
     let (accept, reject) = (Case::accept, Case::reject);
     let mut cases = vec![
         accept("valid", valid.into()),
-        accept(
-            "identity commitment",
-            sign(&|entry| entry.commitment = [0; 32]),
-        ),
-        accept(
-            "encapsulation on the twist",
-            sign(&|entry| entry.encapsulation.0 = Scalar::from(2_u8).to_bytes()),
+        reject(
+            "entry of version 2",
+            Step::EntryVersion,
+            edit(&|entry| entry.legacy_commitment = Some([0; 32])),
         ),
         reject(
             "a credential document",
@@ -96,9 +96,14 @@ pub fn build_cases() -> Vec<Case<EntryInput>> {
             edit(&|entry| entry.credential.enrolment.device_id.0[0] ^= 1),
         ),
         reject(
-            "altered body digest",
+            "altered header digest",
             Step::EntrySignature,
-            edit(&|entry| entry.body_digest.0[0] ^= 1),
+            edit(&|entry| entry.header_digest.0[0] ^= 1),
+        ),
+        reject(
+            "altered proof digest",
+            Step::EntrySignature,
+            edit(&|entry| entry.proof_digest.0[0] ^= 1),
         ),
         reject(
             "signed for another round",
@@ -120,34 +125,7 @@ pub fn build_cases() -> Vec<Case<EntryInput>> {
             Step::Selection,
             sign_again(&unselected, &valid).into(),
         ),
-        reject(
-            "negative commitment",
-            Step::Commitment,
-            sign(&|entry| entry.commitment[0] |= 1),
-        ),
-        reject(
-            "commitment with the top bit set",
-            Step::Commitment,
-            sign(&|entry| entry.commitment[31] |= 0x80),
-        ),
-        reject(
-            "unreduced commitment",
-            Step::Commitment,
-            sign(&|entry| entry.commitment = add_to_prime(0)),
-        ),
     ];
-    cases.extend(
-        list_weak_encapsulations()
-            .into_iter()
-            .map(|(name, encapsulation)| {
-                let input = sign(&|entry| entry.encapsulation = encapsulation);
-                reject(
-                    &format!("encapsulation: {name}"),
-                    Step::Encapsulation,
-                    input,
-                )
-            }),
-    );
     cases.extend(build_signature_cases(&valid));
     cases
 }
@@ -259,7 +237,7 @@ pub fn hash_entry_statement(entry: &Entry) -> Digest {
         &ROUND.model_digest().0,
     ]
     .concat();
-    Digest(blake3::derive_key("onesum v2 entry statement", &statement))
+    Digest(blake3::derive_key("onesum v3 entry statement", &statement))
 }
 
 /// Replaces S with S + (order - 1) + 1, over the integers.
@@ -345,7 +323,7 @@ fn the_error_names_the_index_across_batches() {
         entries.len()
     );
     for index in [0, 255, 256, 599] {
-        let altered = alter(&entries, |entries| entries[index].body_digest.0[0] ^= 1);
+        let altered = alter(&entries, |entries| entries[index].proof_digest.0[0] ^= 1);
         let expected = InvalidEntry {
             index,
             source: EntryError::InvalidSignature,

@@ -1,48 +1,43 @@
-//! Checks `test-vectors/epochs.json`, whose fields `docs/protocol.md` describes.
+//! Checks `test-vectors/epochs.json`, whose fields `spec/protocol.md` describes.
 
-use onesum_protocol::testing::Fixture;
+use onesum_protocol::testing::{Fixture, sign_votes};
 use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
 
 use crate::case::{Case, Hex, Input, Step, alter, assert_cases};
+use crate::chain_cases::{self, ChainInput, get_genesis, offer_chain, sign_last_link};
 use crate::results::{Members, ResultInput};
 use crate::scenario::*;
 use crate::vectors::synchronize_file;
-
-const FIRST_ROUND: RoundNumber = RoundNumber(1_000_001);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Vectors {
     chain: Hex,
-    epoch_digests: Vec<Digest>,
+    link_digests: Vec<Digest>,
     chains: Vec<Case<ChainInput>>,
     results: Vec<Case<EpochResultInput>>,
     witnesses: Vec<Case<WitnessInput>>,
     confirmations: Vec<Case<ConfirmationInput>>,
-}
-
-/// A chain that is offered to a verifier which holds `known_epochs`.
-#[derive(Serialize, Deserialize)]
-struct ChainInput {
-    known_epochs: Hex,
-    epochs: Hex,
+    migrated_trust: String,
+    migrated_chains: Vec<Case<ChainInput>>,
+    migrated_results: Vec<Case<EpochResultInput>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct EpochResultInput {
+pub struct EpochResultInput {
     epochs: Hex,
     #[serde(flatten)]
     result: ResultInput,
 }
 
 #[derive(Serialize, Deserialize)]
-struct WitnessInput {
+pub struct WitnessInput {
     witness: Hex,
 }
 
 #[derive(Serialize, Deserialize)]
-struct ConfirmationInput {
+pub struct ConfirmationInput {
     epochs: Hex,
     confirmation: Hex,
 }
@@ -63,13 +58,6 @@ impl Input for ConfirmationInput {
     }
 }
 
-impl Input for ChainInput {
-    fn check(&self, trust: &Trust) -> Result<(), Step> {
-        let known = trust.with_epochs(&self.known_epochs.decode()?)?;
-        Ok(known.advance_to(&self.epochs.decode()?).map(drop)?)
-    }
-}
-
 impl Input for EpochResultInput {
     fn check(&self, trust: &Trust) -> Result<(), Step> {
         (self.result).check(&trust.with_epochs(&self.epochs.decode()?)?)
@@ -86,31 +74,32 @@ impl Input for WitnessInput {
     }
 }
 
-impl From<EpochError> for Step {
-    fn from(error: EpochError) -> Self {
-        match error {
-            EpochError::TooLong(_) => Self::EpochCount,
-            EpochError::BrokenLink(_) => Self::EpochLink,
-            EpochError::Unauthorized(_) => Self::EpochSignature,
-            EpochError::OutOfRange(_) => Self::EpochRange,
-            EpochError::ChangedParameters(_) => Self::EpochTask,
-            EpochError::Outdated { .. } | EpochError::Forked => Self::EpochSuccessor,
-        }
-    }
-}
-
 #[test]
 fn the_file_is_current_and_each_case_fails_at_its_step() {
-    let first = FIXTURE.recover(Some(&ABORTED.outcome), FIRST_ROUND);
-    let second = first.recover(Some(&ABORTED.outcome), RoundNumber(2_000_001));
-    let chain = second.trust.task.to_chain();
+    let recovered = FIXTURE.recover(Some(&ABORTED.outcome), 1);
+    let task = recovered
+        .change_roster(None, replace_first_replica)
+        .grow(None)
+        .trust
+        .task;
+    let earlier = Fixture::with_legacy_parameters(set_parameters);
     let vectors = Vectors {
-        chain: Hex::encode(&chain),
-        epoch_digests: chain.0.iter().map(|link| link.epoch.digest()).collect(),
-        chains: build_chain_cases(&chain),
-        results: build_result_cases(&first),
-        witnesses: build_witness_cases(&first),
-        confirmations: build_confirmation_cases(&first),
+        chain: Hex::encode(&task.to_chain()),
+        link_digests: task
+            .links()
+            .iter()
+            .map(|signed| signed.link.digest())
+            .collect(),
+        chains: chain_cases::build_cases(),
+        results: build_result_cases(&recovered)
+            .into_iter()
+            .chain(build_roster_cases())
+            .collect(),
+        witnesses: build_witness_cases(&recovered),
+        confirmations: build_confirmation_cases(&recovered),
+        migrated_trust: earlier.trust.to_toml(),
+        migrated_chains: build_migrated_chain_cases(&earlier),
+        migrated_results: build_migrated_result_cases(&earlier),
     };
     let json = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
     let stored = synchronize_file("epochs.json", json.as_bytes());
@@ -120,181 +109,195 @@ fn the_file_is_current_and_each_case_fails_at_its_step() {
     assert_cases(&vectors.results, &FIXTURE.trust);
     assert_cases(&vectors.witnesses, &FIXTURE.trust);
     assert_cases(&vectors.confirmations, &FIXTURE.trust);
+    let trust = Trust::from_toml(&vectors.migrated_trust).unwrap();
+    assert_cases(&vectors.migrated_chains, &trust);
+    assert_cases(&vectors.migrated_results, &trust);
 }
 
-fn build_chain_cases(chain: &EpochChain) -> Vec<Case<ChainInput>> {
-    let (first, second) = (&chain.0[0], &chain.0[1]);
-    let [key_0, key_1, key_2] = &FIXTURE.owner_keys;
-    let offer = |known: &[SignedEpoch], offered: &[SignedEpoch]| ChainInput {
-        known_epochs: Hex::encode(&EpochChain(known.into())),
-        epochs: Hex::encode(&EpochChain(offered.into())),
+/// Holds `outcome` and `previous`, which are to be verified under the chain of `verifier`.
+fn link_outcomes(
+    verifier: &Fixture,
+    outcome: &VerifiedOutcome,
+    previous: Option<&VerifiedOutcome>,
+) -> EpochResultInput {
+    EpochResultInput {
+        epochs: Hex::encode(&verifier.trust.task.to_chain()),
+        result: ResultInput {
+            outcome: Hex::encode(outcome.certificate()),
+            previous_outcome: previous.map(|previous| Hex::encode(previous.certificate())),
+            ..ResultInput::certify(*outcome.outcome())
+        },
+    }
+}
+
+/// The roster changes after round 1, and then grows to six replicas after round 2.
+fn build_roster_cases() -> Vec<Case<EpochResultInput>> {
+    let first = verify_outcome(&FIXTURE, ABORTED.outcome);
+    let changed = FIXTURE.change_roster(Some(first.outcome()), replace_first_replica);
+    let second = abort_round(&changed, 2, first.outcome().digest());
+    let grown = changed.grow(Some(second.outcome()));
+    let third = abort_round(&grown, 3, second.outcome().digest());
+    let with_certificate = |certificate: Certificate<Outcome>| {
+        let mut input = link_outcomes(&grown, &first, None);
+        (input.result.round, input.result.outcome) =
+            (certificate.statement.round(), Hex::encode(&certificate));
+        input
     };
-    let sign_edit =
-        |edit: fn(&mut Epoch)| [SignedEpoch::sign(alter(&first.epoch, edit), [key_0, key_1])];
-    let offer_edit = |edit| offer(&[], &sign_edit(edit));
-    let offer_signers = |keys| offer(&[], &[SignedEpoch::sign(first.epoch.clone(), keys)]);
-    let offer_bytes = |edit: fn(&mut Vec<u8>)| ChainInput {
-        epochs: Hex(alter(&chain.to_bytes(), edit)),
-        ..offer(&[], &[])
+    let vote_under = |signer: &Fixture, outcome: &VerifiedOutcome, vote_count| {
+        let (statement, link_digest) =
+            (*outcome.outcome(), signer.trust.task.link_digest().unwrap());
+        let votes = sign_votes(
+            &Linked::new(link_digest, &statement),
+            &signer.voting_keys[..vote_count],
+        );
+        with_certificate(Certificate {
+            statement,
+            link_digest,
+            votes,
+        })
     };
-    let descending = alter(first, |link| {
-        let Authorization::Owners(signatures) = &mut link.authorization;
-        signatures.reverse();
+    let relabelled = alter(second.certificate(), |certificate| {
+        certificate.link_digest = first.certificate().link_digest
     });
-    let altered = alter(first, |link| link.epoch.nonce[0] ^= 1);
     let accepted = [
-        ("no epoch", offer(&[], &[])),
-        ("two epochs", offer(&[], &chain.0)),
-        ("extension", offer(&chain.0[..1], &chain.0)),
         (
-            "same epoch by other owners",
-            offer(
-                &chain.0[..1],
-                &[SignedEpoch::sign(first.epoch.clone(), [key_1, key_2])],
-            ),
+            "across a replacement",
+            link_outcomes(&grown, &second, Some(&first)),
         ),
         (
-            "fork with a higher recovery_count",
-            offer(&chain.0, &sign_edit(|epoch| epoch.recovery_count = 3)),
-        ),
-        (
-            "empty gap",
-            offer_edit(|epoch| epoch.gap_start = FIRST_ROUND),
-        ),
-        (
-            "absent replica",
-            offer_edit(|epoch| epoch.absent_replica = Some(3)),
+            "across a growth",
+            link_outcomes(&grown, &third, Some(&second)),
         ),
     ];
     let rejected = [
         (
-            "truncated document",
-            Step::Decode,
-            offer_bytes(|bytes| _ = bytes.pop()),
+            "removed roster after its last round",
+            vote_under(&FIXTURE, &second, 3),
         ),
         (
-            "undefined authorization",
-            Step::Decode,
-            offer_bytes(|bytes| *bytes.iter_mut().nth_back(192).unwrap() = 1),
+            "new roster before its first round",
+            vote_under(&changed, &first, 3),
+        ),
+        ("three votes of six replicas", vote_under(&grown, &third, 3)),
+        (
+            "votes of a new link under the old one",
+            with_certificate(relabelled),
+        ),
+    ];
+    build_cases(
+        accepted,
+        rejected.map(|(name, input)| (name, Step::Certificate, input)),
+    )
+}
+
+fn build_migrated_chain_cases(earlier: &Fixture) -> Vec<Case<ChainInput>> {
+    let recovered = earlier.recover_legacy(None, RoundNumber(10));
+    let migrated = recovered.migrate(None, RoundNumber(10));
+    let later = recovered.recover_legacy(None, RoundNumber(20));
+    let accepted = [
+        (
+            "genesis after an earlier epoch",
+            offer_chain(&recovered, &migrated),
         ),
         (
-            "65 epochs",
-            Step::EpochCount,
-            offer(&[], &vec![first.clone(); MAX_EPOCH_COUNT + 1]),
+            "genesis instead of an earlier epoch",
+            offer_chain(&later, &migrated),
         ),
+    ];
+    let rejected = [
         (
-            "missing first epoch",
-            Step::EpochLink,
-            offer(&[], std::slice::from_ref(second)),
-        ),
-        (
-            "repeated epoch",
-            Step::EpochLink,
-            offer(&[], &[first.clone(), first.clone()]),
-        ),
-        (
-            "altered epoch",
+            "altered earlier epoch",
             Step::EpochSignature,
-            offer(&[], &[altered]),
-        ),
-        (
-            "one owner twice",
-            Step::EpochSignature,
-            offer_signers([key_0, key_0]),
-        ),
-        (
-            "signer is no owner",
-            Step::EpochSignature,
-            offer_signers([key_0, &FIXTURE.trainer_key]),
-        ),
-        (
-            "descending signers",
-            Step::EpochSignature,
-            offer(&[], &[descending]),
-        ),
-        (
-            "recovery_count does not grow",
-            Step::EpochRange,
-            offer_edit(|epoch| epoch.recovery_count = 0),
-        ),
-        (
-            "first_round does not grow",
-            Step::EpochRange,
-            offer_edit(|epoch| {
-                (epoch.gap_start, epoch.parameters.first_round) =
-                    (RoundNumber::FIRST, RoundNumber::FIRST);
+            sign_last_link(&migrated, |link| {
+                get_genesis(link).earlier_epochs[0].epoch.nonce[0] ^= 1
             }),
         ),
         (
-            "gap_start is 0",
+            "genesis before the last earlier epoch",
             Step::EpochRange,
-            offer_edit(|epoch| epoch.gap_start = RoundNumber(0)),
-        ),
-        (
-            "gap_start is after first_round",
-            Step::EpochRange,
-            offer_edit(|epoch| epoch.gap_start = FIRST_ROUND.next()),
-        ),
-        (
-            "absent_replica is 4",
-            Step::EpochRange,
-            offer_edit(|epoch| epoch.absent_replica = Some(4)),
-        ),
-        (
-            "floor below 1,000",
-            Step::EpochTask,
-            offer_edit(|epoch| epoch.parameters.min_member_count = 999),
-        ),
-        (
-            "other voting_keys",
-            Step::EpochTask,
-            offer_edit(|epoch| epoch.parameters.voting_keys.reverse()),
-        ),
-        (
-            "other enrolment_key",
-            Step::EpochTask,
-            offer_edit(|epoch| epoch.parameters.enrolment_key = FIXTURE.trainer_key.public_key()),
-        ),
-        (
-            "added optional parameters",
-            Step::EpochTask,
-            offer_edit(|epoch| {
-                epoch.parameters.schema_digest = Some(Digest([7; 32]));
-                epoch.parameters.norm_bound = Some(1000);
+            sign_last_link(&migrated, |link| {
+                (link.boundaries[0].gap_start, link.boundaries[0].first_round) =
+                    (RoundNumber(9), RoundNumber(9));
             }),
         ),
         (
-            "replayed prefix",
+            "earlier epoch after the genesis",
             Step::EpochSuccessor,
-            offer(&chain.0, &chain.0[..1]),
+            offer_chain(&migrated, &later),
+        ),
+    ];
+    build_cases(accepted, rejected)
+}
+
+fn build_migrated_result_cases(earlier: &Fixture) -> Vec<Case<EpochResultInput>> {
+    let last = abort_round(earlier, 1, Digest::default());
+    let last_digest = last.outcome().digest();
+    let [migrated, with_gap] =
+        [2, 10].map(|round| earlier.migrate(Some(last.outcome()), RoundNumber(round)));
+    let (first, of_earlier_release) = (
+        abort_round(&migrated, 2, last_digest),
+        abort_round(earlier, 2, last_digest),
+    );
+    let after_gap = abort_round(&with_gap, 10, last_digest);
+    let accepted = [
+        (
+            "version 2 before the genesis",
+            link_outcomes(&migrated, &last, None),
         ),
         (
-            "fork with the same recovery_count",
-            Step::EpochSuccessor,
-            offer(&chain.0[..1], &sign_edit(|epoch| epoch.nonce[0] ^= 1)),
+            "chain across the genesis",
+            link_outcomes(&migrated, &first, Some(&last)),
+        ),
+        (
+            "chain across its gap",
+            link_outcomes(&with_gap, &after_gap, Some(&last)),
+        ),
+        (
+            "version 2 in the gap",
+            link_outcomes(&with_gap, &of_earlier_release, Some(&last)),
+        ),
+    ];
+    let rejected = [
+        (
+            "version 3 without the genesis",
+            Step::Certificate,
+            link_outcomes(earlier, &first, None),
+        ),
+        (
+            "version 2 after the genesis",
+            Step::Certificate,
+            link_outcomes(&migrated, &of_earlier_release, None),
+        ),
+        (
+            "chain restarted at the genesis",
+            Step::Chain,
+            link_outcomes(
+                &migrated,
+                &abort_round(&migrated, 2, Digest::default()),
+                None,
+            ),
         ),
     ];
     build_cases(accepted, rejected)
 }
 
 fn build_result_cases(recovered: &Fixture) -> Vec<Case<EpochResultInput>> {
-    let round = recovered.derive_round(FIRST_ROUND);
+    let round = recovered.derive_round(RECOVERED_ROUND);
     let device_index = list_selected(&round).next().unwrap();
     let entry = recovered
         .prepare(&round, device_index, &[1; DIMENSION])
         .entry;
     let (members, no_members) = (build_list(vec![entry]), MemberList::default());
-    let first = recovered.build_aborted_outcome(&round, recovered.trust.task.digest(), &members);
+    let first = recovered.build_aborted_outcome(&round, ABORTED.outcome.digest(), &members);
     let second = recovered.build_aborted_outcome(
-        &recovered.derive_round(FIRST_ROUND.next()),
+        &recovered.derive_round(RECOVERED_ROUND.next()),
         first.digest(),
         &no_members,
     );
-    let of_old_epoch = FIXTURE.build_aborted_outcome(
-        &FIXTURE.derive_round(FIRST_ROUND),
-        Digest::default(),
-        &no_members,
-    );
+    let of_old_epoch = EpochResultInput {
+        epochs: Hex::encode(&recovered.trust.task.to_chain()),
+        result: ResultInput::certify(first),
+    };
 
     let with_epochs = |result| EpochResultInput {
         epochs: Hex::encode(&recovered.trust.task.to_chain()),
@@ -302,23 +305,24 @@ fn build_result_cases(recovered: &Fixture) -> Vec<Case<EpochResultInput>> {
     };
     let link = |outcome, previous: Option<Outcome>| {
         with_epochs(ResultInput {
-            previous_outcome: previous.map(|previous| Hex::encode(&FIXTURE.certify(previous))),
+            previous_outcome: previous.map(|previous| Hex::encode(&recovered.certify(previous))),
+            outcome: Hex::encode(&recovered.certify(outcome)),
             ..ResultInput::certify(outcome)
         })
     };
     let audit_receipt = |signer: &Fixture| {
         with_epochs(ResultInput {
             members: Some(Members::Inline(Hex::encode(&members))),
-            receipt: Some(Hex::encode(&signer.sign_receipt(FIRST_ROUND, &entry))),
-            ..ResultInput::certify(first)
+            receipt: Some(Hex::encode(&signer.sign_receipt(RECOVERED_ROUND, &entry))),
+            ..link(first, None).result
         })
     };
     let without_epochs = EpochResultInput {
-        epochs: Hex::encode(&EpochChain::default()),
+        epochs: Hex::encode(&ROUND.task().to_chain()),
         ..link(first, None)
     };
-    let skipping_epoch = alter(&first, |outcome| {
-        outcome.previous_digest = ABORTED.outcome.digest()
+    let unlinked = alter(&first, |outcome| {
+        outcome.previous_digest = recovered.trust.task.epoch_digest()
     });
     let other_last = alter(&ABORTED.outcome, |outcome| outcome.list_digest.0[0] ^= 1);
     let accepted = [
@@ -342,12 +346,12 @@ fn build_result_cases(recovered: &Fixture) -> Vec<Case<EpochResultInput>> {
         (
             "round of the preceding epoch",
             Step::Certificate,
-            link(of_old_epoch, None),
+            of_old_epoch,
         ),
         (
-            "previous_digest is not the epoch's",
+            "previous_digest is not the last known outcome's",
             Step::Chain,
-            link(skipping_epoch, None),
+            link(unlinked, None),
         ),
         (
             "after another outcome before the gap",
@@ -360,9 +364,9 @@ fn build_result_cases(recovered: &Fixture) -> Vec<Case<EpochResultInput>> {
             link(second, Some(ABORTED.outcome)),
         ),
         (
-            "receipt of the preceding epoch",
+            "receipt of another task",
             Step::ReceiptTask,
-            audit_receipt(&FIXTURE),
+            audit_receipt(&Fixture::new(8)),
         ),
     ];
     build_cases(accepted, rejected)
@@ -372,7 +376,7 @@ fn build_witness_cases(recovered: &Fixture) -> Vec<Case<WitnessInput>> {
     let complete = Witness {
         epochs: recovered.trust.task.to_chain(),
         outcome: Some(FIXTURE.certify(ABORTED.outcome)),
-        descriptor: Some(FIXTURE.certify(*recovered.derive_round(FIRST_ROUND).descriptor())),
+        descriptor: Some(recovered.certify(*recovered.derive_round(RECOVERED_ROUND).descriptor())),
     };
     let encode_edit = |edit: fn(&mut Witness)| WitnessInput {
         witness: Hex::encode(&alter(&complete, edit)),
@@ -386,14 +390,16 @@ fn build_witness_cases(recovered: &Fixture) -> Vec<Case<WitnessInput>> {
     ];
     let rejected = [
         (
-            "altered epoch",
-            Step::EpochSignature,
-            encode_edit(|witness| witness.epochs.0[0].epoch.nonce[0] ^= 1),
+            "missing genesis",
+            Step::LinkPrevious,
+            encode_edit(|witness| {
+                witness.epochs = EpochChain::from_links(witness.epochs.links()[1..].into())
+            }),
         ),
         (
             "descriptor of an unknown epoch",
             Step::Certificate,
-            encode_edit(|witness| witness.epochs.0.clear()),
+            encode_edit(|witness| witness.epochs = ROUND.task().to_chain()),
         ),
         (
             "altered outcome",

@@ -1,263 +1,194 @@
-//! The epoch chain, the outcome chain across a gap, and a device's witness.
+//! The epochs that links begin, the outcome chain across a gap, and a device's witness.
 
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{
-    Authorization, CertificateError, Digest, Epoch, EpochChain, EpochError, Hashable,
-    MAX_EPOCH_COUNT, MemberList, RoundNumber, SignedEpoch, SigningKey, TaskParameters, Trust,
-    VerificationError, VerifiedOutcome, Witness, WitnessError,
-};
+use onesum_protocol::*;
 
-fn abort_round(fixture: &Fixture, round: u64, previous_digest: Digest) -> VerifiedOutcome {
-    let round = fixture.derive_round(RoundNumber(round));
-    let outcome = fixture.build_aborted_outcome(&round, previous_digest, &MemberList::default());
-    VerifiedOutcome::new(
-        fixture.certify(outcome),
-        &fixture.trust.task,
-        round.number(),
-    )
-    .unwrap()
+use crate::scenario::{RECOVERED_ROUND, abort_round, replace_first_replica};
+
+fn certify_descriptor(fixture: &Fixture, round: u64) -> Option<Certificate<Descriptor>> {
+    Some(fixture.certify(*fixture.derive_round(RoundNumber(round)).descriptor()))
 }
 
-/// Signs the first epoch of `fixture` after `edit`, and verifies it.
-fn verify_edited(fixture: &Fixture, edit: impl FnOnce(&mut Epoch)) -> Result<Trust, EpochError> {
-    let mut epoch = fixture
-        .recover(None, RoundNumber(10))
-        .trust
-        .task
-        .to_chain()
-        .0[0]
-        .epoch
-        .clone();
-    edit(&mut epoch);
-    let link = SignedEpoch::sign(epoch, [&fixture.owner_keys[2], &fixture.owner_keys[0]]);
-    fixture.trust.with_epochs(&EpochChain(vec![link]))
+fn witness_round(fixture: &Fixture, round: u64) -> Witness {
+    Witness {
+        epochs: fixture.trust.task.to_chain(),
+        outcome: None,
+        descriptor: certify_descriptor(fixture, round),
+    }
 }
 
 #[test]
-fn each_round_belongs_to_one_epoch_and_the_trust_file_stays_the_same() {
-    let original = Fixture::with_parameters(|parameters| parameters.first_round = RoundNumber(3));
-    let first = original.recover(None, RoundNumber(10));
-    let second = first.recover(None, RoundNumber(20));
-    let task = &second.trust.task;
-    let get_digest = |round| task.for_round(RoundNumber(round)).digest();
+fn only_a_recovery_begins_an_epoch_and_no_link_changes_the_task_digest() {
+    let original = Fixture::new(1);
+    let changed = original.change_roster(None, replace_first_replica);
+    let recovered = changed.recover(None, 1);
+    let [original_task, changed_task, task] =
+        [&original, &changed, &recovered].map(|one| &one.trust.task);
     assert_eq!(
-        get_digest(2),
-        original.trust.task.for_round(RoundNumber(2)).digest()
+        [
+            changed_task.digest(),
+            changed_task.epoch_digest(),
+            task.digest()
+        ],
+        [original_task.id().0; 3]
     );
+    assert_eq!(Some(task.epoch_digest()), task.link_digest());
+    assert_eq!((task.epoch_number(), task.recovery_count()), (1, 1));
     assert_eq!(
-        [get_digest(3), get_digest(9)],
-        [original.trust.task.digest(); 2]
+        task.for_round(RoundNumber(ROUNDS_PER_RECOVERY)),
+        changed_task
     );
-    assert_eq!(
-        [get_digest(10), get_digest(19)],
-        [first.trust.task.digest(); 2]
-    );
-    assert_eq!(get_digest(20), task.digest());
-    assert_eq!((task.epoch_number(), task.recovery_count()), (2, 2));
-    assert_eq!(second.trust.to_toml(), original.trust.to_toml());
+    assert_eq!(task.for_round(RECOVERED_ROUND), task);
+    assert_eq!(recovered.trust.to_toml(), original.trust.to_toml());
     assert_eq!(
         original.trust.with_epochs(&task.to_chain()).unwrap(),
-        second.trust
+        recovered.trust
     );
 }
 
 #[test]
 fn an_announcement_verifies_only_under_its_own_epoch() {
     let original = Fixture::new(1);
-    let recovered = original.recover(None, RoundNumber(10));
-    let announce = |fixture: &Fixture| fixture.announce(&fixture.derive_round(RoundNumber(10)));
-    assert!(announce(&recovered).verify(&recovered.trust).is_ok());
-    let wrong_task = Some(CertificateError::WrongTask.into());
-    assert_eq!(
-        announce(&recovered).verify(&original.trust).err(),
-        wrong_task
+    let recovered = original.recover(None, 1);
+    let announce = |fixture: &Fixture, round| fixture.announce(&fixture.derive_round(round));
+    assert!(
+        announce(&recovered, RECOVERED_ROUND)
+            .verify(&recovered.trust)
+            .is_ok()
     );
-    assert_eq!(
-        announce(&original).verify(&recovered.trust).err(),
-        wrong_task
-    );
-}
-
-#[test]
-fn an_epoch_needs_two_distinct_owner_keys() {
-    let fixture = Fixture::new(1);
-    let link = fixture
-        .recover(None, RoundNumber(10))
-        .trust
-        .task
-        .to_chain()
-        .0
-        .remove(0);
-    let [owner_key, ..] = &fixture.owner_keys;
-    let mut altered = link.clone();
-    altered.epoch.gap_start = RoundNumber(2);
-    let mut reordered = link.clone();
-    let Authorization::Owners(signatures) = &mut reordered.authorization;
-    signatures.reverse();
-    for forged in [
-        SignedEpoch::sign(link.epoch.clone(), [owner_key, owner_key]),
-        SignedEpoch::sign(link.epoch.clone(), [owner_key, &fixture.receipt_key]),
-        altered,
-        reordered,
+    for (announcement, trust, expected) in [
+        (
+            announce(&recovered, RECOVERED_ROUND),
+            &original.trust,
+            CertificateError::UnknownLink.into(),
+        ),
+        (
+            announce(&original, RECOVERED_ROUND),
+            &recovered.trust,
+            CertificateError::WrongLink.into(),
+        ),
+        (
+            announce(&original, RoundNumber::FIRST),
+            &recovered.trust,
+            AnnouncementError::OutdatedLink,
+        ),
     ] {
-        let result = fixture.trust.with_epochs(&EpochChain(vec![forged]));
-        assert_eq!(result, Err(EpochError::Unauthorized(1)));
+        assert_eq!(announcement.verify(trust).err(), Some(expected));
     }
 }
 
 #[test]
-fn a_signed_epoch_with_impossible_fields_is_refused() {
-    let fixture = Fixture::new(1);
-    assert!(verify_edited(&fixture, |_| {}).is_ok());
-    let edits: [fn(&mut Epoch); 5] = [
-        |epoch| epoch.recovery_count = 0,
-        |epoch| epoch.parameters.first_round = RoundNumber::FIRST,
-        |epoch| epoch.gap_start = RoundNumber(0),
-        |epoch| epoch.gap_start = RoundNumber(11),
-        |epoch| epoch.absent_replica = Some(4),
-    ];
-    for edit in edits {
-        assert_eq!(
-            verify_edited(&fixture, edit),
-            Err(EpochError::OutOfRange(1))
-        );
-    }
-}
-
-#[test]
-fn a_chain_without_its_first_link_or_over_the_limit_is_refused() {
-    let fixture = Fixture::new(1);
-    let recovered = (fixture.recover(None, RoundNumber(10))).recover(None, RoundNumber(20));
-    let mut chain = recovered.trust.task.to_chain();
-    let first_link = chain.0.remove(0);
-    assert_eq!(
-        fixture.trust.with_epochs(&chain),
-        Err(EpochError::BrokenLink(1))
-    );
-    let chain = EpochChain(vec![first_link; MAX_EPOCH_COUNT + 1]);
-    assert_eq!(
-        fixture.trust.with_epochs(&chain),
-        Err(EpochError::TooLong(65))
-    );
-}
-
-#[test]
-fn a_device_leaves_its_epoch_only_for_a_higher_recovery_count() {
-    let original = Fixture::new(1);
-    let [known, fork] = [10, 11].map(|round| original.recover(None, RoundNumber(round)));
-    let advance_to = |other: &Fixture| known.trust.advance_to(&other.trust.task.to_chain());
-    let outdated = EpochError::Outdated {
-        offered: 0,
-        known: 1,
-    };
-    assert_eq!(advance_to(&original), Err(outdated));
-    assert_eq!(advance_to(&fork), Err(EpochError::Forked));
-    assert_eq!(advance_to(&known).unwrap(), known.trust);
-    let later = fork.recover(None, RoundNumber(20));
-    assert_eq!(advance_to(&later).unwrap(), later.trust);
-}
-
-#[test]
-fn the_outcome_chain_crosses_a_gap_through_its_epoch() {
+fn a_superseded_chain_has_its_own_error_and_no_higher_rank() {
     let original = Fixture::new(1);
     let first = abort_round(&original, 1, Digest::default());
-    let second = abort_round(&original, 2, first.outcome().digest());
-    let in_gap = abort_round(&original, 3, second.outcome().digest());
-    let recovered = original.recover(Some(second.outcome()), RoundNumber(10));
-    let task = &recovered.trust.task;
-    let is_in_gap = |round| task.find_gap(RoundNumber(round)).is_some();
-    assert_eq!([2, 3, 9, 10].map(is_in_gap), [false, true, true, false]);
-    assert!(VerifiedOutcome::new(in_gap.certificate().clone(), task, RoundNumber(3)).is_ok());
-
-    let after_gap = abort_round(&recovered, 10, task.digest());
-    assert!(after_gap.starts_chain() && !second.starts_chain());
-    for previous in [None, Some(&second), Some(&in_gap)] {
-        assert_eq!(after_gap.verify_chain(previous), Ok(()));
+    let (known, changed) = (
+        original.recover(None, 1),
+        original.change_roster(None, replace_first_replica),
+    );
+    let get_chain = |fixture: &Fixture| fixture.trust.task.to_chain();
+    for (held, offered, expected) in [
+        (
+            &known,
+            &original,
+            EpochError::Outdated {
+                offered: 1,
+                known: 2,
+            },
+        ),
+        (
+            &known,
+            &original.recover(Some(first.outcome()), 1),
+            EpochError::Forked,
+        ),
+        (&known, &changed, EpochError::Forked),
+        (&changed.recover(None, 2), &known, EpochError::Forked),
+    ] {
+        assert!(expected.is_superseded() && get_chain(offered).rank() <= get_chain(held).rank());
+        assert_eq!(held.trust.advance_to(&get_chain(offered)), Err(expected));
     }
-    let broken = Err(VerificationError::BrokenChain(RoundNumber(10)));
-    let other_second = abort_round(&original, 2, Digest::default());
-    assert_eq!(after_gap.verify_chain(Some(&other_second)), broken);
-    assert_eq!(after_gap.verify_chain(Some(&first)), broken);
     assert_eq!(
-        abort_round(&recovered, 10, Digest::default()).verify_chain(None),
-        broken
+        changed.trust.advance_to(&get_chain(&known)),
+        Err(EpochError::OmitsRosterChange)
+    );
+    assert!(get_chain(&changed).rank() > get_chain(&original).rank());
+    assert_eq!(
+        get_chain(&changed).epoch_rank(),
+        get_chain(&original).epoch_rank()
     );
 }
 
 #[test]
-fn a_witness_verifies_under_its_own_chain() {
+fn counting_rounds_skips_every_gap() {
+    let earlier = Fixture::with_legacy_parameters(|_| ());
+    let migrated = earlier.migrate(
+        Some(abort_round(&earlier, 2, Digest::default()).outcome()),
+        RoundNumber(10),
+    );
+    let last_outcome = *abort_round(&migrated, 11, Digest::default()).outcome();
+    // The first recovery has no outcome.
+    let last = migrated.recover(Some(&last_outcome), 1).recover(None, 2);
+    let (task, offset) = (&last.trust.task, 2 * ROUNDS_PER_RECOVERY);
+    let round = RoundNumber(offset + 3);
+    let rounds = Vec::from_iter((0..).map_while(|age| Some(task.count_back(round, age)?.0)));
+    assert_eq!(rounds, [offset + 3, offset + 2, offset + 1, 11, 10, 2, 1]);
+    assert_eq!(task.count_rounds_before(round), 6);
+    let is_in_gap = |round| task.find_gap(RoundNumber(round)).is_some();
+    assert_eq!(
+        [2, 3, 9, 10, 12, offset, offset + 1].map(is_in_gap),
+        [false, true, true, false, true, true, false]
+    );
+    let find_next_start = |round| Some(task.find_next_epoch(RoundNumber(round))?.first_round.0);
+    assert_eq!(
+        [3, 12, offset + 1].map(find_next_start),
+        [Some(10), Some(RECOVERED_ROUND.0), None]
+    );
+}
+
+#[test]
+fn a_merged_witness_has_the_later_of_each_part() {
     let original = Fixture::new(1);
-    let recovered = original.recover(None, RoundNumber(10));
-    let mut witness = Witness {
-        epochs: recovered.trust.task.to_chain(),
+    let older = Witness {
         outcome: Some(
             abort_round(&original, 1, Digest::default())
                 .certificate()
                 .clone(),
         ),
-        descriptor: Some(recovered.certify(*recovered.derive_round(RoundNumber(12)).descriptor())),
+        ..witness_round(&original, 5)
     };
-    assert_eq!(witness.verify(&original.trust).unwrap(), recovered.trust);
-    assert_eq!(witness.find_last_round(), Some(RoundNumber(12)));
-    witness.epochs = EpochChain::default();
-    let wrong_task = WitnessError::Certificate(CertificateError::WrongTask);
-    assert_eq!(witness.verify(&recovered.trust), Err(wrong_task));
-}
-
-#[test]
-fn counting_rounds_skips_every_gap() {
-    let original = Fixture::new(1);
-    let first = original.recover(
-        Some(abort_round(&original, 2, Digest::default()).outcome()),
-        RoundNumber(10),
+    let changed = original.change_roster(
+        older.outcome.as_ref().map(|one| &one.statement),
+        replace_first_replica,
     );
-    let last_outcome = *abort_round(&first, 11, Digest::default()).outcome();
-    // The epoch at round 20 has no outcome, so the last gap includes the one before it.
-    let last = (first.recover(Some(&last_outcome), RoundNumber(20)))
-        .recover(Some(&last_outcome), RoundNumber(30));
-    let (task, round) = (&last.trust.task, RoundNumber(32));
-    let rounds: Vec<_> = (0..)
-        .map_while(|age| Some(task.count_back(round, age)?.0))
-        .collect();
-    assert_eq!(rounds, [32, 31, 30, 11, 10, 2, 1]);
-    assert_eq!(task.count_rounds_before(round), 6);
+    let newer = witness_round(&changed, 2);
+    let expected = Witness {
+        epochs: newer.epochs.clone(),
+        ..older.clone()
+    };
+    assert_eq!(
+        [older.merge(&newer), newer.merge(&older)],
+        [expected.clone(), expected.clone()]
+    );
+    assert_eq!(expected.verify(&original.trust).unwrap(), changed.trust);
+    assert_eq!(expected.find_last_round(), Some(RoundNumber(5)));
 }
 
+/// Otherwise the device would take the migrated service for a reverted one.
 #[test]
-fn two_owners_cannot_certify_a_round_with_their_own_voting_keys() {
-    let fixture = Fixture::new(1);
-    let voting_keys = [1, 2, 3, 4].map(|byte| SigningKey::from_seed(&[byte; 32]));
-    let forged = verify_edited(&fixture, |epoch| {
-        epoch.parameters.first_round = RoundNumber(2);
-        epoch.parameters.voting_keys = voting_keys.each_ref().map(SigningKey::public_key);
-    });
-    let forged_round = forged.map(|trust| {
-        let mut forger = fixture.clone();
-        (forger.trust, forger.voting_keys) = (trust, voting_keys);
-        let outcome = abort_round(&forger, 2, forger.trust.task.digest());
-        (outcome.outcome().round(), outcome.verify_chain(None))
-    });
-    assert_eq!(forged_round, Err(EpochError::ChangedParameters(1)));
-}
-
-#[test]
-fn an_epoch_changes_no_parameter_but_first_round() {
-    let fixture = Fixture::new(1);
-    let edits: [fn(&mut TaskParameters); 9] = [
-        |parameters| parameters.dimension += 1,
-        |parameters| parameters.value_bits -= 1,
-        |parameters| parameters.max_clients += 1,
-        |parameters| parameters.selection_ppm -= 1,
-        |parameters| parameters.schema_digest = Some(Digest([7; 32])),
-        |parameters| parameters.enrolment_key = SigningKey::from_seed(&[1; 32]).public_key(),
-        |parameters| parameters.voting_keys.reverse(),
-        |parameters| parameters.min_member_count += 1,
-        |parameters| parameters.norm_bound = Some(1_000),
-    ];
-    for edit in edits {
-        assert_eq!(
-            verify_edited(&fixture, |epoch| edit(&mut epoch.parameters)),
-            Err(EpochError::ChangedParameters(1))
-        );
-    }
+fn a_genesis_clears_the_witnessed_open_round_of_an_earlier_release() {
+    let earlier = Fixture::with_legacy_parameters(|_| ());
+    let last = abort_round(&earlier, 1, Digest::default());
+    let before = Witness {
+        outcome: Some(last.certificate().clone()),
+        ..witness_round(&earlier, 3)
+    };
+    let after = witness_round(&earlier.migrate(Some(last.outcome()), RoundNumber(2)), 2);
+    let expected = Witness {
+        outcome: before.outcome.clone(),
+        ..after.clone()
+    };
+    assert_eq!(
+        [before.merge(&after), after.merge(&before)],
+        [expected.clone(), expected.clone()]
+    );
+    assert!(expected.verify(&earlier.trust).is_ok());
 }

@@ -1,22 +1,10 @@
-//! What an aggregator can try against a published round, alone or with a colluding member.
+//! What an aggregator can try against a published round.
 
-use onesum_crypto::testing::{commit_hash, get_result_parts, hash_masked_sum};
-use onesum_crypto::{ResultError, RoundResult};
-use onesum_protocol::testing::Fixture;
 use onesum_protocol::*;
 
 use crate::case::{Hex, Input, Step, alter, flip_each_byte};
 use crate::results::ResultInput;
 use crate::scenario::*;
-
-fn verify_outcome(fixture: &Fixture, outcome: Outcome) -> VerifiedOutcome {
-    VerifiedOutcome::new(
-        fixture.certify(outcome),
-        &fixture.trust.task,
-        outcome.round(),
-    )
-    .unwrap()
-}
 
 #[test]
 fn the_verified_sum_is_the_plain_sum() {
@@ -24,8 +12,7 @@ fn the_verified_sum_is_the_plain_sum() {
     for update in list_selected(&ROUND).take(1000).map(build_update) {
         expected = std::array::from_fn(|index| expected[index] + i64::from(update[index]));
     }
-    let sum = verify_outcome(&FIXTURE, PUBLISHED.outcome)
-        .verify_sum(&join_result(&PUBLISHED.sum, &PUBLISHED.opening));
+    let sum = verify_outcome(&FIXTURE, PUBLISHED.outcome).verify_sum(&PUBLISHED.result);
     assert_eq!(sum.unwrap().into_values(), expected);
 }
 
@@ -56,18 +43,17 @@ fn an_altered_certificate_is_rejected_even_when_signed_with_the_receipt_key() {
 #[test]
 fn an_altered_sum_is_rejected_even_when_its_digest_is_certified() {
     let genuine = verify_outcome(&FIXTURE, PUBLISHED.outcome);
-    let encoded_sum = encode_sum(&PUBLISHED.sum);
-    for bit in 0..8 * encoded_sum.len() {
-        let altered = alter(&encoded_sum, |entries| entries[bit / 8] ^= 1 << (bit % 8));
+    for (index, bit) in (0..DIMENSION).flat_map(|index| (0..48).map(move |bit| (index, bit))) {
+        let (outcome, result) =
+            FIXTURE.forge_result(&PUBLISHED.outcome, &PUBLISHED.result, |values| {
+                values[index] ^= 1 << bit
+            });
         assert_eq!(
-            genuine.verify_sum(&[&altered[..], &PUBLISHED.opening].concat()),
+            genuine.verify_sum(&result),
             Err(VerificationError::SumDigestMismatch)
         );
-        let verdict = ResultInput::certify_sum(PUBLISHED.outcome, altered).check(&FIXTURE.trust);
-        assert!(
-            matches!(verdict, Err(Step::Decode | Step::Range | Step::Hash)),
-            "bit {bit}"
-        );
+        let verdict = ResultInput::certify_result(outcome, result).check(&FIXTURE.trust);
+        assert_eq!(verdict, Err(Step::Row), "bit {bit} of value {index}");
     }
 }
 
@@ -82,8 +68,8 @@ fn an_altered_list_is_rejected_even_when_its_digest_is_certified() {
         &|entries| entries.push(non_member),
         &|entries| entries.swap(0, 999),
         &|entries| entries[500] = non_member,
-        &|entries| entries[500].commitment = non_member.commitment,
-        &|entries| entries[500].body_digest = non_member.body_digest,
+        &|entries| entries[500].header_digest = non_member.header_digest,
+        &|entries| entries[500].proof_digest = non_member.proof_digest,
         &|entries| entries[500].signature = non_member.signature,
     ];
     for edit in edits {
@@ -124,63 +110,5 @@ fn an_omission_is_no_proof_of_misbehaviour_after_lost_storage() {
     assert_eq!(
         verdict,
         Err(VerificationError::Aborted(AbortReason::StorageLost))
-    );
-}
-
-#[test]
-fn a_member_that_cancels_the_other_commitments_fails_the_masked_sum_digest() {
-    // The forger is given the key sum in advance, which a real one learns only after the release.
-    let target = vec![42; DIMENSION];
-    let (header, opening) = PUBLISHED.opening.split_at(5);
-    let mut forged =
-        RoundResult::from_opening(&ROUND.to_parameters(), target.clone(), opening).unwrap();
-    let hash: Vec<u64> = hash_masked_sum(&forged)
-        .0
-        .into_iter()
-        .map(u64::from)
-        .collect();
-    get_result_parts(&mut forged)
-        .hash_sum
-        .copy_from_slice(&hash);
-    let result = join_result(&target, &[header, &forged.encode_opening()].concat());
-
-    let (&last_entry, others) = PUBLISHED.members.entries().split_last().unwrap();
-    let total = commit_hash(ROUND.task().layout(), &hash);
-    let device = FIXTURE.derive_device(list_selected(&ROUND).nth(999).unwrap());
-    let commitment = (total - sum_commitments(others).unwrap()).to_bytes();
-    let members = build_list(
-        [
-            others,
-            &[sign_again(
-                &device,
-                &Entry {
-                    commitment,
-                    ..last_entry
-                },
-            )],
-        ]
-        .concat(),
-    );
-    let verdict = alter(&PUBLISHED.outcome.verdict, |verdict| {
-        if let Verdict::Published {
-            commitment_sum,
-            sum_digest,
-            ..
-        } = verdict
-        {
-            (*commitment_sum, *sum_digest) = (total.to_bytes(), Digest::hash_bytes(&result));
-        }
-    });
-    let outcome = verify_outcome(
-        &FIXTURE,
-        Outcome {
-            verdict,
-            ..FIXTURE.build_aborted_outcome(&ROUND, Digest::default(), &members)
-        },
-    );
-    assert!(outcome.audit_members(&members.to_bytes()).is_ok());
-    assert_eq!(
-        outcome.verify_sum(&result),
-        Err(ResultError::MaskedSumDigest.into())
     );
 }

@@ -3,11 +3,11 @@
 //! A decoder must not panic, must allocate in proportion to its input, and must accept only bytes
 //! that encoding its result reproduces.
 
-use onesum_protocol::testing::generate_mutants;
+use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::*;
 
 use crate::case::alter;
-use crate::scenario::{ABORTED, DIMENSION, FIXTURE, PUBLISHED, ROUND};
+use crate::scenario::{ABORTED, DIMENSION, FIXTURE, PUBLISHED, ROUND, verify_outcome};
 
 const MUTATION_COUNT: usize = 10_000;
 
@@ -44,11 +44,11 @@ fn fuzz_decoder<T>(
             bytes[start..start + 4].fill(0xff)
         }));
     }
-    let with_byte = |index: usize| decode(&alter(&valid.to_vec(), |bytes| bytes[index] = 3)).err();
+    let with_byte = |index: usize| decode(&alter(&valid.to_vec(), |bytes| bytes[index] = 4)).err();
     assert!(matches!(with_byte(0), Some(DecodeError::WrongMagic { .. })));
     assert!(matches!(
         with_byte(4),
-        Some(DecodeError::UnsupportedVersion { version: 3, .. })
+        Some(DecodeError::UnsupportedVersion { version: 4, .. })
     ));
 
     let accepted_count = generate_mutants(valid, MUTATION_COUNT)
@@ -79,13 +79,24 @@ fn result_documents_decode_strictly() {
     let device_id = PUBLISHED.members.entries()[0].device_id();
     fuzz_document(&FIXTURE.certify(ABORTED.outcome));
     fuzz_document(&FIXTURE.certify(PUBLISHED.outcome));
-    fuzz_document(&FIXTURE.certify(PUBLISHED.outcome.to_release().unwrap()));
     fuzz_document(&ABORTED.members);
     fuzz_document(&PUBLISHED.members.prove_inclusion(device_id).unwrap());
 }
 
 #[test]
-fn a_sum_decodes_strictly() {
+fn chain_documents_decode_strictly() {
+    let recovered = FIXTURE.grow(None).recover(None, 1);
+    fuzz_document(&recovered.trust.task.to_chain());
+    fuzz_document(&crate::rows::prove_fraud(&FIXTURE));
+    fuzz_document(&Witness {
+        epochs: ROUND.task().to_chain(),
+        outcome: Some(FIXTURE.certify(ABORTED.outcome)),
+        descriptor: Some(FIXTURE.certify(*ROUND.descriptor())),
+    });
+}
+
+#[test]
+fn a_sum_of_an_earlier_version_decodes_strictly() {
     for values in [
         [1, -2, 3, -4, 5, -6, 70],
         [i64::MIN; DIMENSION],
@@ -101,14 +112,17 @@ fn a_sum_decodes_strictly() {
 
 #[test]
 fn a_mutated_result_is_rejected_even_when_its_digest_is_certified() {
-    let valid = join_result(&PUBLISHED.sum, &PUBLISHED.opening);
-    for bytes in generate_mutants(&valid, 500) {
-        let mut outcome = PUBLISHED.outcome;
+    assert_mutants_fail(&FIXTURE, PUBLISHED.outcome, &PUBLISHED.result);
+}
+
+/// Certifies the digest of each mutant of the result file `valid`, which must then fail.
+pub fn assert_mutants_fail(fixture: &Fixture, mut outcome: Outcome, valid: &[u8]) {
+    for bytes in generate_mutants(valid, 500).chain([valid.to_vec()]) {
         if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
             *sum_digest = Digest::hash_bytes(&bytes);
         }
-        let outcome = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
-        assert_eq!(outcome.unwrap().verify_sum(&bytes).is_ok(), bytes == valid);
+        let verdict = verify_outcome(fixture, outcome).verify_sum(&bytes);
+        assert_eq!(verdict.is_ok(), bytes == valid);
     }
 }
 

@@ -1,10 +1,12 @@
 //! Tests of the public API, in one binary so that the 1,000-member round is prepared once.
 //!
-//! A module's named cases are also exported to `test-vectors/protocol.json`; see [`vectors`].
+//! A module's named cases are also exported to `test-vectors/`; see [`vectors`] and [`epoch_vectors`].
 
+mod accumulator;
 mod announcements;
+mod batches;
 mod case;
-mod encapsulation;
+mod chain_cases;
 mod entries;
 mod epoch_vectors;
 mod epochs;
@@ -12,11 +14,13 @@ mod forgery;
 mod fuzzing;
 mod keys;
 mod layouts;
+mod legacy_epochs;
 mod result_cases;
 mod results;
+mod rows;
 mod scenario;
 mod selection;
+mod stored;
 mod trust;
 mod uploads;
 mod vectors;
-mod version_1;

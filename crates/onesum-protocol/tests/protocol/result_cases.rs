@@ -1,18 +1,16 @@
 //! One or more results for each step of result verification.
 
-use onesum_crypto::RoundResult;
-use onesum_crypto::testing::get_result_parts;
+use onesum_protocol::testing::sign_votes;
 use onesum_protocol::*;
 
 use crate::case::{Case, Hex, Step, alter};
-use crate::results::{Members, OpeningEdit, ResultInput};
+use crate::results::{Members, ResultInput};
 use crate::scenario::*;
 
 pub fn build_cases() -> Vec<Case<ResultInput>> {
     let groups = [
         build_outcome_cases,
         build_sum_cases,
-        build_opening_cases,
         build_release_cases,
         build_list_cases,
         build_receipt_cases,
@@ -29,13 +27,12 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
         edit(&|input| input.previous_outcome = Some(ResultInput::certify(previous).outcome))
     };
     let two_votes = alter(&FIXTURE.certify(PUBLISHED.outcome), |certificate| {
-        certificate.votes[2] = Vote::sign(&certificate.statement, 2, &FIXTURE.receipt_key);
+        let linked = Linked::new(certificate.link_digest, &certificate.statement);
+        certificate.votes[2] = Vote::sign(&linked, 2, &FIXTURE.receipt_key);
     });
-    let release_votes = Certificate {
-        statement: PUBLISHED.outcome,
-        votes: FIXTURE
-            .certify(PUBLISHED.outcome.to_release().unwrap())
-            .votes,
+    let replace_votes = |votes: Vec<Vote>| {
+        let certificate = alter(&FIXTURE.certify(PUBLISHED.outcome), |it| it.votes = votes);
+        edit(&|input| input.outcome = Hex::encode(&certificate))
     };
     let sibling = alter(&ABORTED.outcome, |outcome| outcome.verdict = STORAGE_LOST);
     let skipping = alter(&follow(ABORTED.outcome), |edited| {
@@ -54,8 +51,8 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
     vec![
         accept("first round", ResultInput::certify(ABORTED.outcome)),
         accept("second round after the first", follow(ABORTED.outcome)),
-        reject("unknown verdict", Step::Decode, edit_abort(241, 2)),
-        reject("unknown abort reason", Step::Decode, edit_abort(242, 3)),
+        reject("unknown verdict", Step::Decode, edit_abort(242, 2)),
+        reject("unknown abort reason", Step::Decode, edit_abort(243, 3)),
         reject(
             "votes by the receipt key",
             Step::Certificate,
@@ -69,9 +66,14 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
             edit(&|input| input.outcome = Hex::encode(&two_votes)),
         ),
         reject(
-            "votes for the release",
+            "votes for the descriptor",
             Step::Certificate,
-            edit(&|input| input.outcome = Hex::encode(&release_votes)),
+            replace_votes(FIXTURE.certify(*ROUND.descriptor()).votes),
+        ),
+        reject(
+            "votes that name no link",
+            Step::Certificate,
+            replace_votes(sign_votes(&PUBLISHED.outcome, &FIXTURE.voting_keys[..3])),
         ),
         reject(
             "replayed for another round",
@@ -112,18 +114,35 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
 }
 
 fn build_sum_cases() -> Vec<Case<ResultInput>> {
-    let encoded_sum = encode_sum(&PUBLISHED.sum);
     let certify_bytes = |edit: fn(&mut Vec<u8>)| {
-        ResultInput::certify_sum(PUBLISHED.outcome, alter(&encoded_sum, edit))
+        ResultInput::certify_result(PUBLISHED.outcome, alter(&PUBLISHED.result, edit))
     };
-    let certify_values = |edit: fn(&mut Vec<i64>)| {
-        ResultInput::certify_sum(PUBLISHED.outcome, encode_sum(&alter(&PUBLISHED.sum, edit)))
+    let certify_values = |edit: fn(&mut [i64])| {
+        let (outcome, result) = FIXTURE.forge_result(&PUBLISHED.outcome, &PUBLISHED.result, edit);
+        ResultInput::certify_result(outcome, result)
     };
     let uncertified = ResultInput {
-        sum: certify_values(|values| values[2] += 1).sum,
+        result: certify_values(|values| values[2] += 1).result,
         ..certify_values(|_| ())
     };
-    let zeros_of_width_2 = b"1SSM\x01\x07\0\0\0\x02\0\0".to_vec();
+    let alter_digest = |digest_index: usize| {
+        let mut outcome = PUBLISHED.outcome;
+        if let Verdict::Published {
+            binding:
+                SumBinding::V3 {
+                    row_sums_digest,
+                    rows_digest,
+                },
+            sum_digest,
+        } = &mut outcome.verdict
+        {
+            [row_sums_digest, rows_digest, sum_digest][digest_index].0[0] ^= 1;
+        }
+        ResultInput {
+            result: Some(Hex(PUBLISHED.result.clone())),
+            ..ResultInput::certify(outcome)
+        }
+    };
 
     let (accept, reject) = (Case::accept, Case::reject);
     vec![
@@ -132,124 +151,40 @@ fn build_sum_cases() -> Vec<Case<ResultInput>> {
         reject(
             "sum of an aborted round",
             Step::SumDigest,
-            ResultInput::certify_sum(ABORTED.outcome, encoded_sum.clone()),
+            ResultInput::certify_result(ABORTED.outcome, PUBLISHED.result.clone()),
+        ),
+        reject("wrong row_sums_digest", Step::SumDigest, alter_digest(0)),
+        reject("wrong rows_digest", Step::SumDigest, alter_digest(1)),
+        reject("wrong sum_digest", Step::SumDigest, alter_digest(2)),
+        reject(
+            "certified file of another version",
+            Step::SumDigest,
+            certify_bytes(|bytes| bytes[4] = 2),
         ),
         reject(
-            "certified sum with an extra zero",
-            Step::Decode,
-            certify_values(|values| values.push(0)),
-        ),
-        reject(
-            "certified sum with a trailing byte",
-            Step::Decode,
+            "certified file with a trailing byte",
+            Step::SumDigest,
             certify_bytes(|bytes| bytes.push(0)),
         ),
         reject(
-            "certified sum with nonzero padding",
-            Step::Decode,
-            certify_bytes(|bytes| *bytes.last_mut().unwrap() |= 0x80),
+            "certified file without its last byte",
+            Step::SumDigest,
+            certify_bytes(|bytes| _ = bytes.pop()),
         ),
         reject(
-            "certified sum of excess width",
-            Step::Decode,
-            ResultInput::certify_sum(PUBLISHED.outcome, zeros_of_width_2),
-        ),
-        reject(
-            "certified sum above the range of a slot",
-            Step::Range,
-            certify_values(|values| values[0] = 1 << 47),
+            "certified sum beyond the members' bound",
+            Step::Row,
+            certify_values(|values| values[0] = 1 << 46),
         ),
         reject(
             "certified sum that is off by one",
-            Step::Hash,
+            Step::Row,
             certify_values(|values| values[6] += 1),
         ),
         reject(
             "certified sum with two values swapped",
-            Step::Hash,
+            Step::Row,
             certify_values(|values| values.swap(2, 3)),
-        ),
-    ]
-}
-
-fn build_opening_cases() -> Vec<Case<ResultInput>> {
-    let (opening, end) = (&PUBLISHED.opening, PUBLISHED.opening.len());
-    let mut result =
-        RoundResult::from_opening(&ROUND.to_parameters(), PUBLISHED.sum.clone(), &opening[5..])
-            .unwrap();
-    let (parts, noise_size) = (get_result_parts(&mut result), usize::from(opening[5]));
-    let hash_start = end - size_of_val(parts.hash_sum);
-    let key_start = hash_start - size_of_val(parts.key_sum);
-    let noise_start = key_start - noise_size * parts.noise.len();
-    parts.noise[0] = 1 << 24;
-    let oversized = result.encode_opening();
-    let oversized = &oversized[..oversized.len() - (end - key_start)];
-    // The value fits a slot, so only its norm is at fault.
-    let mut oversized_sum = PUBLISHED.sum.clone();
-    oversized_sum[0] = 1 << 46;
-
-    let replace_range = |range, bytes: &[u8]| {
-        ResultInput::certify_result(
-            PUBLISHED.outcome,
-            encode_sum(&PUBLISHED.sum),
-            OpeningEdit::new(range, bytes),
-        )
-    };
-    let flip_bit = |index: usize| replace_range(index..index + 1, &[opening[index] ^ 1]);
-    let alter_field = |field_index: usize| {
-        let mut outcome = PUBLISHED.outcome;
-        if let Verdict::Published {
-            commitment_sum,
-            binding:
-                SumBinding::V2 {
-                    key_digest,
-                    masked_sum_digest,
-                },
-            ..
-        } = &mut outcome.verdict
-        {
-            [commitment_sum, &mut key_digest.0, &mut masked_sum_digest.0][field_index][0] ^= 1;
-        }
-        ResultInput::certify_sum(outcome, encode_sum(&PUBLISHED.sum))
-    };
-
-    let reject = Case::reject;
-    vec![
-        reject(
-            "negative commitment sum",
-            Step::OpeningEncoding,
-            alter_field(0),
-        ),
-        reject("no opening", Step::Decode, replace_range(0..end, &[])),
-        reject(
-            "opening with a trailing byte",
-            Step::Decode,
-            replace_range(end..end, &[0]),
-        ),
-        reject("uncertified key sum", Step::KeyDigest, flip_bit(key_start)),
-        reject("wrong key digest", Step::KeyDigest, alter_field(1)),
-        reject(
-            "oversized noise",
-            Step::NoiseNorm,
-            replace_range(5..key_start, oversized),
-        ),
-        reject(
-            "sum beyond the members' norm bound",
-            Step::SumNorm,
-            ResultInput::certify_sum(PUBLISHED.outcome, encode_sum(&oversized_sum)),
-        ),
-        reject(
-            "oversized hash sum",
-            Step::HashRange,
-            flip_bit(hash_start + 7),
-        ),
-        reject("altered hash sum", Step::Opening, flip_bit(hash_start)),
-        reject("altered padding", Step::Hash, flip_bit(6)),
-        reject("altered noise", Step::Hash, flip_bit(noise_start)),
-        reject(
-            "wrong masked sum digest",
-            Step::MaskedSumDigest,
-            alter_field(2),
         ),
     ]
 }
@@ -309,14 +244,9 @@ fn build_list_cases() -> Vec<Case<ResultInput>> {
         ..certify_entries(entries)
     };
     let repeated = alter(&ABORTED.members.to_bytes(), |bytes| {
-        bytes.copy_within(9..281, 281)
+        bytes.copy_within(9..249, 249)
     });
     let reversed = build_list(entries.iter().rev().copied());
-    let wrong_total = alter(&PUBLISHED.outcome.verdict, |verdict| {
-        if let Verdict::Published { commitment_sum, .. } = verdict {
-            *commitment_sum = entries[0].commitment;
-        }
-    });
     let mismatch = Verdict::Aborted {
         reason: AbortReason::CommitmentMismatch,
         released: Some(PUBLISHED.outcome.members),
@@ -362,11 +292,6 @@ fn build_list_cases() -> Vec<Case<ResultInput>> {
                 &|outcome| outcome.model_digest = ROUND.model_digest(),
                 &ABORTED.members,
             ),
-        ),
-        reject(
-            "wrong commitment sum",
-            Step::CommitmentSum,
-            certify_published(wrong_total),
         ),
         reject(
             "1,000 members called too few",

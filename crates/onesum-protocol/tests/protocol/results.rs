@@ -1,7 +1,7 @@
 //! Result verification, from the certificate to the receipt.
 
-use onesum_crypto::ResultError;
 use onesum_crypto::v1::OpeningError;
+use onesum_crypto::v2::ResultError;
 use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,7 @@ pub struct ResultInput {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub previous_outcome: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub sum: Option<Hex>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub opening: Option<OpeningEdit>,
+    pub result: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub members: Option<Members>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -37,33 +35,6 @@ pub enum Members {
     Inline(Hex),
 }
 
-/// The opening of [`PUBLISHED`], which is too long to repeat, with one range replaced.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OpeningEdit {
-    start: usize,
-    end: usize,
-    replacement: Hex,
-}
-
-impl OpeningEdit {
-    pub fn new(range: std::ops::Range<usize>, replacement: &[u8]) -> Self {
-        Self {
-            start: range.start,
-            end: range.end,
-            replacement: Hex(replacement.into()),
-        }
-    }
-
-    fn build_opening(&self) -> Vec<u8> {
-        [
-            &PUBLISHED.opening[..self.start],
-            &self.replacement.0,
-            &PUBLISHED.opening[self.end..],
-        ]
-        .concat()
-    }
-}
-
 impl ResultInput {
     /// Holds only `outcome`, with genuine votes.
     pub fn certify(outcome: Outcome) -> Self {
@@ -71,32 +42,20 @@ impl ResultInput {
             round: outcome.round(),
             outcome: Hex::encode(&FIXTURE.certify(outcome)),
             previous_outcome: None,
-            sum: None,
-            opening: None,
+            result: None,
             members: None,
             receipt: None,
             inclusion_proof: None,
         }
     }
 
-    /// Holds `encoded_sum`, and genuine votes for its digest instead of the digest in `outcome`.
-    pub fn certify_sum(outcome: Outcome, encoded_sum: Vec<u8>) -> Self {
-        Self::certify_result(outcome, encoded_sum, OpeningEdit::new(0..0, &[]))
-    }
-
-    /// [`Self::certify_sum`] with an edited `opening`.
-    pub fn certify_result(
-        mut outcome: Outcome,
-        encoded_sum: Vec<u8>,
-        opening: OpeningEdit,
-    ) -> Self {
+    /// Holds `result`, and genuine votes for its digest instead of the `sum_digest` of `outcome`.
+    pub fn certify_result(mut outcome: Outcome, result: Vec<u8>) -> Self {
         if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
-            *sum_digest =
-                Digest::hash_bytes(&[encoded_sum.clone(), opening.build_opening()].concat());
+            *sum_digest = Digest::hash_bytes(&result);
         }
         Self {
-            sum: Some(Hex(encoded_sum)),
-            opening: Some(opening),
+            result: Some(Hex(result)),
             ..Self::certify(outcome)
         }
     }
@@ -128,17 +87,11 @@ impl Input for ResultInput {
         } else if outcome.starts_chain() {
             outcome.verify_chain(None)?;
         }
-        if let Some(sum) = &self.sum {
-            let opening = self.opening.as_ref().map(OpeningEdit::build_opening);
-            outcome.verify_sum(&[sum.0.clone(), opening.unwrap_or_default()].concat())?;
+        if let Some(result) = &self.result {
+            outcome.verify_sum(&result.0)?;
         }
         let members = match &self.members {
-            Some(Members::Published) => {
-                Some(outcome.audit_members(&match outcome.outcome().version {
-                    Version::V1 => crate::version_1::MEMBERS.to_vec(),
-                    Version::V2 => PUBLISHED.members.to_bytes(),
-                })?)
-            }
+            Some(Members::Published) => Some(outcome.audit_members(&PUBLISHED.members.to_bytes())?),
             Some(Members::Inline(list)) => Some(outcome.audit_members(&list.0)?),
             None => None,
         };
@@ -172,7 +125,11 @@ impl From<VerificationError> for Step {
             WrongRound { .. } => Self::Round,
             MemberCountOutOfRange(_) => Self::MemberCount,
             BrokenChain(_) => Self::Chain,
-            Aborted(_) | SumDigestMismatch => Self::SumDigest,
+            Aborted(_) | SumDigestMismatch | NoRows => Self::SumDigest,
+            Fraud(_) => Self::Row,
+            RunNorm => Self::RunNorm,
+            NoFraud => Self::Fraud,
+            Epoch(error) => error.into(),
             MalformedOpening => Self::OpeningEncoding,
             Opening(OpeningError::Range { .. }) => Self::Range,
             Opening(_) => Self::Opening,
@@ -211,7 +168,7 @@ fn an_audit_names_the_invalid_entry_in_a_long_list() {
     let template = PUBLISHED.members.entries()[0];
     let sign_entry = |index| sign_again(&FIXTURE.derive_device(index), &template);
     let mut entries: Vec<_> = list_selected(&ROUND).take(4200).map(sign_entry).collect();
-    entries[4199].body_digest.0[0] ^= 1;
+    entries[4199].proof_digest.0[0] ^= 1;
     let members = build_list(entries);
     let outcome = FIXTURE.build_aborted_outcome(&ROUND, Digest::default(), &members);
     let outcome = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
@@ -226,8 +183,8 @@ fn an_audit_names_the_invalid_entry_in_a_long_list() {
 }
 
 #[test]
-fn a_release_certificate_belongs_to_one_task() {
-    let certificate = FIXTURE.certify(PUBLISHED.outcome.to_release().unwrap());
+fn an_outcome_certificate_belongs_to_one_task() {
+    let certificate = FIXTURE.certify(PUBLISHED.outcome);
     assert_eq!(certificate.verify(ROUND.task()), Ok(&certificate.statement));
     let other_task = testing::Fixture::new(8).trust.task;
     assert_eq!(
@@ -241,7 +198,7 @@ fn a_release_certificate_belongs_to_one_task() {
 fn a_list_keeps_the_first_entry_of_a_device() {
     let first = ABORTED.members.entries()[1];
     let mut members = ABORTED.members.clone();
-    let second = alter(&first, |entry| entry.body_digest.0[0] ^= 1);
+    let second = alter(&first, |entry| entry.proof_digest.0[0] ^= 1);
     assert_eq!(
         members.push(second),
         Err(DuplicateDevice(first.device_id()))
@@ -258,6 +215,8 @@ fn an_abort_must_name_the_decided_release() {
         verdict: Verdict::Aborted { reason, released },
         ..PUBLISHED.outcome
     };
+    let other_rows = alter(&release, |release| release.row_sums_digest.0[0] ^= 1);
+    assert!(!PUBLISHED.outcome.is_consistent_with(Some(&other_rows)));
     let named = Some(release.members);
     for (outcome, expected) in [
         (PUBLISHED.outcome, [false, true]),

@@ -1,8 +1,9 @@
 //! One task whose first round is aborted and whose second is published with exactly 1,000 members.
 
 use std::sync::LazyLock;
+use std::thread;
 
-use onesum_protocol::testing::Fixture;
+use onesum_protocol::testing::{Fixture, sign_votes};
 use onesum_protocol::*;
 
 pub const DIMENSION: usize = 7;
@@ -15,12 +16,10 @@ pub const STORAGE_LOST: Verdict = Verdict::Aborted {
     released: None,
 };
 
-pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    Fixture::with_parameters(|parameters| {
-        parameters.dimension = DIMENSION as u32;
-        parameters.selection_ppm = 750_000;
-    })
-});
+/// The first round after one recovery.
+pub const RECOVERED_ROUND: RoundNumber = RoundNumber(ROUNDS_PER_RECOVERY + 1);
+
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::with_parameters(set_parameters));
 
 /// The round that most cases refer to.
 pub static ROUND: LazyLock<Round> = LazyLock::new(|| {
@@ -40,27 +39,30 @@ pub static ABORTED: LazyLock<FinishedRound> = LazyLock::new(|| {
     FinishedRound {
         members,
         outcome,
-        sum: Vec::new(),
-        opening: Vec::new(),
+        result: Vec::new(),
     }
 });
 
-/// Round 2. Its sum is unmasked from the uploads, as an aggregator computes it.
+/// Round 2. Its uploads pass the replicas' checks, and its sum is unmasked as an aggregator does it.
 pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
-    let device_indexes = list_selected(&ROUND).take(MIN_MEMBER_COUNT as usize);
-    let submissions: Vec<_> = device_indexes.map(|index| prepare(&ROUND, index)).collect();
-    let members = build_list(submissions.iter().map(|submission| submission.entry));
-    let masked_sum = FIXTURE.sum_submissions(&ROUND, &submissions).unwrap();
-    let mut accumulator =
-        MemberAccumulator::new(ROUND.clone(), FIXTURE.derive_round_key(ROUND.number()));
-    for entries in members.entries().chunks(300) {
-        let sums = accumulator.round_key().sum_entries(&ROUND, entries);
-        accumulator.add_sums(&sums.unwrap());
-    }
-    let release = accumulator.to_release(masked_sum.compute_digest());
-    let OpenedSum { result, verdict } = masked_sum
-        .open_sum(&release, &accumulator.export_key())
-        .unwrap();
+    let device_indexes = Vec::from_iter(list_selected(&ROUND).take(MIN_MEMBER_COUNT as usize));
+    let certify = |indexes: &[u64]| {
+        let submissions = Vec::from_iter(indexes.iter().map(|&index| prepare(&ROUND, index)));
+        (FIXTURE.certify_batch(&ROUND, &submissions), submissions)
+    };
+    let (batches, submissions): (Vec<_>, Vec<_>) = thread::scope(|scope| {
+        let chunks = device_indexes.chunks(MAX_BATCH_SIZE);
+        let threads = Vec::from_iter(chunks.map(|indexes| scope.spawn(|| certify(indexes))));
+        threads.into_iter().map(|one| one.join().unwrap()).unzip()
+    });
+    let members = build_list(
+        batches
+            .iter()
+            .flat_map(|batch| batch.list_entries().copied()),
+    );
+    let masked_sum = FIXTURE.sum_submissions(&ROUND, &submissions.concat());
+    let accumulators = [1, 3].map(|index| accumulate_batches(&FIXTURE, &ROUND, index, &batches));
+    let OpenedSum { result, verdict } = open_accumulators(&masked_sum, &accumulators);
     let list_digest = Digest::hash_bytes(&members.to_bytes());
     let outcome = Outcome::new(
         &ROUND,
@@ -69,23 +71,24 @@ pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
         list_digest,
         verdict,
     );
-    assert!(outcome.is_consistent_with(Some(&release)));
-    let (sum, opening) = split_result(&result, DIMENSION).unwrap();
+    assert!(outcome.is_consistent_with(Some(&accumulators[0].1.to_release())));
     FinishedRound {
         members,
         outcome,
-        sum,
-        opening: opening.into(),
+        result,
     }
 });
 
 pub struct FinishedRound {
     pub members: MemberList,
     pub outcome: Outcome,
-    /// Empty after an abort.
-    pub sum: Vec<i64>,
-    /// Empty after an abort.
-    pub opening: Vec<u8>,
+    /// The result file, which is empty after an abort.
+    pub result: Vec<u8>,
+}
+
+pub fn set_parameters(parameters: &mut TaskParameters) {
+    parameters.dimension = DIMENSION as u32;
+    parameters.selection_ppm = 750_000;
 }
 
 /// Lists the indexes of the devices in the cohort of `round`.
@@ -125,17 +128,81 @@ pub fn build_list(entries: impl IntoIterator<Item = Entry>) -> MemberList {
 
 /// Signs the fields of `entry` as `device` in [`ROUND`].
 pub fn sign_again(device: &Device, entry: &Entry) -> Entry {
-    Entry::sign(
-        &ROUND,
-        device,
-        entry.encapsulation,
-        entry.commitment,
-        entry.body_digest,
-    )
+    Entry::sign(&ROUND, device, entry.header_digest, entry.proof_digest)
 }
 
 /// Signs all three votes with the receipt key, the only key that an aggregator holds.
 pub fn certify_with_receipt_key<T: Statement>(statement: T) -> Certificate<T> {
-    let votes = [0, 1, 2].map(|index| Vote::sign(&statement, index, &FIXTURE.receipt_key));
-    Certificate { statement, votes }
+    let link_digest = ROUND.task().link_digest().unwrap();
+    let keys = vec![FIXTURE.receipt_key.clone(); 3];
+    Certificate {
+        votes: sign_votes(&Linked::new(link_digest, &statement), &keys),
+        statement,
+        link_digest,
+    }
+}
+
+/// Certifies `outcome`, and runs the first part of its verification.
+pub fn verify_outcome(fixture: &Fixture, outcome: Outcome) -> VerifiedOutcome {
+    VerifiedOutcome::new(
+        fixture.certify(outcome),
+        &fixture.trust.task,
+        outcome.round(),
+    )
+    .unwrap()
+}
+
+/// Aborts `round` of `fixture` without members.
+pub fn abort_round(fixture: &Fixture, round: u64, previous_digest: Digest) -> VerifiedOutcome {
+    let round = fixture.derive_round(RoundNumber(round));
+    let outcome = fixture.build_aborted_outcome(&round, previous_digest, &MemberList::default());
+    verify_outcome(fixture, outcome)
+}
+
+/// Sums `batch` as the replica at `replica_index`.
+pub fn sum_view(
+    fixture: &Fixture,
+    round: &Round,
+    replica_index: u8,
+    batch: &BatchView,
+) -> Result<BatchSums, BatchError> {
+    let round_key = fixture.derive_round_key(round.number(), replica_index);
+    batch.sum_batch(round, replica_index, &round_key)
+}
+
+/// Returns `replica_index` with its accumulator of `batches`.
+pub fn accumulate_batches(
+    fixture: &Fixture,
+    round: &Round,
+    replica_index: u8,
+    batches: &[CertifiedBatch],
+) -> (u8, MemberAccumulator) {
+    let mut accumulator = MemberAccumulator::new(round.clone(), replica_index).unwrap();
+    for batch in batches {
+        let sums = sum_view(fixture, round, replica_index, &batch.to_view(replica_index));
+        accumulator.add_sums(&sums.unwrap()).unwrap();
+    }
+    (replica_index, accumulator)
+}
+
+/// Releases the first accumulator's set at every replica, and unmasks `masked_sum`.
+pub fn open_accumulators(
+    masked_sum: &onesum_crypto::MaskedSum,
+    accumulators: &[(u8, MemberAccumulator)],
+) -> OpenedSum {
+    let (_, first) = &accumulators[0];
+    let (round, release) = (first.round(), first.to_release());
+    let replica_sums = Vec::from_iter(accumulators.iter().map(|(index, accumulator)| {
+        let key = accumulator.export_key(&release).unwrap();
+        key.decode(round, *index).unwrap()
+    }));
+    let layout = round.task().layout();
+    let row_sums = onesum_crypto::RowSums::from_bytes(layout, &first.encode_row_sums()).unwrap();
+    open_sum(masked_sum, &release, &row_sums, &replica_sums).unwrap()
+}
+
+/// Replaces the voting key and the platform key of replica 0.
+pub fn replace_first_replica(next: &mut Fixture) {
+    next.voting_keys[0] = SigningKey::from_seed(&[1; 32]);
+    next.platform_keys[0] = SigningKey::from_seed(&[2; 32]);
 }

@@ -10,9 +10,38 @@ use crate::scenario::FIXTURE;
 fn optional_fields_round_trip() {
     let mut trust =
         Fixture::with_parameters(|parameters| parameters.schema_digest = Some(Digest([7; 32])))
+            .without_genesis()
             .trust;
     trust.tls_authority = Some("first line\nsecond line\n".into());
     assert_eq!(Trust::from_toml(&trust.to_toml()), Ok(trust));
+}
+
+#[test]
+fn six_replicas_and_each_value_type_round_trip_with_their_own_spec() {
+    let (level, scalar_count, scalar_bound) = (2, 3, 1000);
+    let spec_digests = [
+        ValueType::Integers,
+        ValueType::Floats {
+            level,
+            scalar_count,
+            scalar_bound,
+        },
+        ValueType::NoisyFloats {
+            level,
+            squared_radius: 400,
+            scalar_count,
+            scalar_bound,
+        },
+    ]
+    .map(|value_type| {
+        let trust = Fixture::without_links(6, |parameters| {
+            (parameters.dimension, parameters.value_type) = (100, value_type)
+        })
+        .trust;
+        assert_eq!(Trust::from_toml(&trust.to_toml()).as_ref(), Ok(&trust));
+        trust.task.spec_digest()
+    });
+    assert_eq!(std::collections::BTreeSet::from(spec_digests).len(), 3);
 }
 
 #[test]
@@ -25,7 +54,10 @@ fn editors_do_not_change_the_meaning() {
         text.replace(&key, &key.to_uppercase()),
         format!("# A comment.\n{}", text.trim_end()),
     ] {
-        assert_eq!(Trust::from_toml(&variant).as_ref(), Ok(&FIXTURE.trust));
+        assert_eq!(
+            Trust::from_toml(&variant).as_ref(),
+            Ok(&FIXTURE.without_genesis().trust)
+        );
     }
 }
 
@@ -38,11 +70,11 @@ fn each_error_names_its_cause() {
     let enrolment_key = FIXTURE.enrolment_key.public_key().to_string();
     for (variant, expected) in [
         (
-            text.replace("version = 2", "version = 3\nnew_field = 0"),
-            "format version 3",
+            text.replace("version = 3", "version = 4\nnew_field = 0"),
+            "format version 4",
         ),
         (
-            text.replace("version = 2", "version = 1"),
+            text.replace("version = 3", "version = 1"),
             "version 1 has no url_key",
         ),
         (
@@ -59,7 +91,34 @@ fn each_error_names_its_cause() {
         ),
         (text.replace("first_round = 1", ""), "needs both"),
         (
-            text.replace("min_member_count = 1000\nfirst_round = 1", ""),
+            text.replace("first_round = 1", "first_round = 2"),
+            "starts at round 1",
+        ),
+        (
+            text.replace("version = 3", "version = 2"),
+            "task.value_type",
+        ),
+        (
+            text.replace("value_type = \"integers\"", ""),
+            "task.value_type",
+        ),
+        (
+            text.replace("integers", "doubles"),
+            "unknown variant `doubles`",
+        ),
+        (
+            text.replace(&format!("\"{second_key}\","), ""),
+            "voting_keys has 3 keys",
+        ),
+        (
+            edit(|trust| trust.platform_keys.truncate(3)),
+            "differ in length",
+        ),
+        (
+            text.replace(
+                "min_member_count = 1000\nfirst_round = 1\nvalue_type = \"integers\"",
+                "",
+            ),
             "task.first_round is missing",
         ),
         (format!("{text}norm_bound = 0\n"), "norm_bound"),

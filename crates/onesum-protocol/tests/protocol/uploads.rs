@@ -1,58 +1,91 @@
-//! An upload through every role: its preparation, its validation and the opening of its sum.
+//! A device's preparation of an upload, and the parser of its prefix.
 
-use std::num::NonZeroUsize;
-
-use onesum_crypto::{InvalidUpload, Responder, UploadError};
-use onesum_protocol::testing::{Fault, Fixture, prepare_dropout};
+use onesum_crypto::UpdateError;
+use onesum_protocol::testing::{Fixture, prepare_dropout};
 use onesum_protocol::*;
 use rand::prelude::*;
 
-use crate::case::alter;
+use crate::case::{alter, flip_each_byte};
 use crate::scenario::*;
 
-fn answer_query(round: &Round, query: &ValidationQuery) -> ValidationReply {
-    FIXTURE.derive_round_key(round.number()).answer_query(
-        round,
-        &Responder::new(NonZeroUsize::MIN),
-        query,
-    )
+/// Returns the sum of `submissions`, in a round that cheap entries fill to 1,000 members.
+fn publish_values(fixture: &Fixture, round: &Round, submissions: &[Submission]) -> Vec<i64> {
+    let entries = submissions.iter().map(|submission| submission.entry);
+    let cheap_entries =
+        (submissions.len() as u64..1000).map(|index| fixture.sign_cheap_entry(round, index));
+    let members = build_list(entries.chain(cheap_entries));
+    fixture.certify_batch(round, submissions);
+    let (outcome, result) = fixture.publish_sum(round, Digest::default(), &members, submissions);
+    let outcome = verify_outcome(fixture, outcome);
+    assert!(outcome.audit_members(&members.to_bytes()).is_ok());
+    assert!(result.len() <= compute_max_result_size(round.task()));
+    outcome.verify_sum(&result).unwrap().into_values()
 }
 
+/// Equal seeds would repeat the first envelope's encapsulation, and answer two challenges with one pad.
 #[test]
-fn identical_randomness_gives_different_encapsulations_for_different_inputs() {
-    let index = find_first_selected();
-    let encapsulate = |round: &Round, update: [i32; DIMENSION]| {
-        FIXTURE.prepare(round, index, &update).entry.encapsulation
-    };
-    let original = encapsulate(&ROUND, [0; DIMENSION]);
-    assert_eq!(encapsulate(&ROUND, [0; DIMENSION]), original);
-    assert_ne!(encapsulate(&ROUND, [0, 0, 0, 0, 0, 0, 1]), original);
-    assert_ne!(
-        encapsulate(&ROUND.clone().with_model(ModelDigest::NONE), [0; DIMENSION]),
-        original
-    );
-}
-
-#[test]
-fn the_encapsulation_depends_on_the_randomness_the_device_and_the_round() {
+fn each_input_changes_the_seeds_even_if_the_randomness_repeats() {
     let fixture = Fixture::new(1);
-    let encapsulate = |seed, device_index, round| {
-        let (round, device) = (
-            fixture.derive_round(RoundNumber(round)),
-            fixture.derive_device(device_index),
-        );
-        prepare_submission(&round, &device, &[0], &mut StdRng::seed_from_u64(seed))
-            .unwrap()
-            .entry
-            .encapsulation
+    let round = fixture.derive_round(RoundNumber::FIRST);
+    let encapsulate = |round: &Round, device: &Device, value, seed| {
+        let submission =
+            prepare_submission(round, device, &[value], &mut StdRng::seed_from_u64(seed));
+        submission.unwrap().body[..1120].to_vec()
     };
+    let device = fixture.derive_device(0);
+    let original = encapsulate(&round, &device, 0, 1);
+    assert_eq!(encapsulate(&round, &device, 0, 1), original);
+
+    let with_last_key = |key| {
+        let keys = alter(&round.round_keys().to_vec(), |keys| keys[3] = key);
+        round.clone().with_round_keys(keys)
+    };
+    let later_round = fixture
+        .derive_round(RoundNumber(2))
+        .with_round_keys(round.round_keys().to_vec());
+    let with_other_key = Device::enroll_as(
+        &fixture.enrolment_key,
+        device.id(),
+        SigningKey::from_seed(&[1; 32]),
+    );
     for other in [
-        encapsulate(2, 1, 1),
-        encapsulate(1, 2, 1),
-        encapsulate(1, 1, 2),
+        encapsulate(&round, &device, 1, 1),
+        encapsulate(&round, &device, 0, 2),
+        encapsulate(&round, &fixture.derive_device(1), 0, 1),
+        encapsulate(&round, &with_other_key, 0, 1),
+        encapsulate(&later_round, &device, 0, 1),
+        encapsulate(
+            &round.clone().with_model(ModelDigest([1; 32])),
+            &device,
+            0,
+            1,
+        ),
+        encapsulate(&with_last_key(None), &device, 0, 1),
+        encapsulate(
+            &with_last_key(Some(RoundSecretKey::derive(&[7; 32]).to_public_key())),
+            &device,
+            0,
+            1,
+        ),
     ] {
-        assert_ne!(other, encapsulate(1, 1, 1));
+        assert!(other != original);
     }
+}
+
+#[test]
+fn a_round_without_round_keys_gets_no_submission() {
+    let round = ROUND.clone().with_round_keys(vec![None; 4]);
+    let device = FIXTURE.derive_device(find_first_selected());
+    let submission = prepare_submission(
+        &round,
+        &device,
+        &[0; DIMENSION],
+        &mut StdRng::seed_from_u64(1),
+    );
+    assert_eq!(
+        submission.err(),
+        Some(onesum_crypto::SeedError::KeyCount(0).into())
+    );
 }
 
 #[test]
@@ -61,128 +94,79 @@ fn clipping_is_reported_and_enters_the_sum() {
         (parameters.dimension, parameters.norm_bound) = (2, Some(50))
     });
     let round = fixture.derive_round(RoundNumber::FIRST);
+    let submissions =
+        [(0, [60, -80], true), (1, [0, 50], false)].map(|(index, update, is_clipped)| {
+            let submission = fixture.prepare(&round, index, &update);
+            assert_eq!(submission.is_clipped, is_clipped);
+            assert_eq!(check_update(round.task(), &update), Ok(is_clipped));
+            submission
+        });
+    assert_eq!(publish_values(&fixture, &round, &submissions), [30, 10]);
+}
+
+#[test]
+fn the_scalars_of_floats_are_summed_exactly_and_never_clipped() {
+    let fixture = Fixture::with_parameters(|parameters| {
+        parameters.dimension = 1002;
+        parameters.value_type = ValueType::Floats {
+            level: 2,
+            scalar_count: 2,
+            scalar_bound: 500,
+        };
+    });
+    let round = fixture.derive_round(RoundNumber::FIRST);
+    let build_update = |value, scalars: [i32; 2]| [&[value; 1000][..], &scalars].concat();
     let submissions = [
-        fixture.prepare(&round, 0, &[60, -80]),
-        fixture.prepare(&round, 1, &[0, 50]),
+        fixture.prepare(&round, 0, &build_update(2, [300, -400])),
+        fixture.prepare(&round, 1, &build_update(-1, [1, 1])),
     ];
-    assert_eq!(
-        submissions
-            .each_ref()
-            .map(|submission| submission.is_clipped),
-        [true, false]
+    let expected = Vec::from_iter(build_update(1, [301, -399]).into_iter().map(i64::from));
+    assert_eq!(publish_values(&fixture, &round, &submissions), expected);
+
+    let oversized = fixture.prepare(&round, 0, &build_update(1_000_000, [300, -400]));
+    let values = publish_values(&fixture, &round, &[oversized]);
+    assert_eq!(values[1000..], [300, -400]);
+    assert!(
+        values[..1000].iter().all(|value| (1..1000).contains(value)),
+        "{values:?}"
     );
-    let entries = submissions.iter().map(|submission| submission.entry);
-    let members =
-        build_list(entries.chain((2..1000).map(|index| fixture.sign_cheap_entry(&round, index))));
-    let (outcome, result) = fixture.publish_sum(&round, Digest::default(), &members, &submissions);
-    let outcome =
-        VerifiedOutcome::new(fixture.certify(outcome), round.task(), round.number()).unwrap();
-    assert_eq!(outcome.verify_sum(&result).unwrap().values(), [30, 10]);
-    assert!(outcome.audit_members(&members.to_bytes()).is_ok());
-    assert!(result.len() <= compute_max_result_size(round.task()));
+    assert_eq!(
+        check_update(round.task(), &build_update(0, [301, -400])),
+        Err(UpdateError::RunNorm { run_bound: 500 })
+    );
 }
 
 #[test]
-fn every_fault_is_refused() {
-    for fault in Fault::ALL {
-        let submission =
-            FIXTURE.prepare_faulty(&ROUND, find_first_selected(), &[1; DIMENSION], fault);
-        let error = FIXTURE.sum_submissions(&ROUND, &[submission]).err();
-        assert!(
-            matches!(error, Some(UploadError::Invalid(_))),
-            "{fault:?}: {error:?}"
-        );
-    }
-}
-
-#[test]
-fn an_altered_query_gets_no_share() {
+fn a_changed_or_truncated_prefix_is_damaged_and_not_invalid() {
     let Submission { entry, body, .. } = prepare(&ROUND, find_first_selected());
-    let (entry, challenge) = (
-        ROUND.validate_entry(&entry).unwrap(),
-        RoundChallenge::new(&ROUND, &[1; 32]),
-    );
-    let mut validator = challenge.create_validator(&entry);
-    validator.update(&body);
-    let query = challenge.build_query(&entry, validator.header().unwrap());
-    let upload = validator.finalize().unwrap();
-
-    // A replica does not know the round's model yet.
-    let round = FIXTURE.derive_round(ROUND.number());
+    assert_eq!(body.len(), ROUND.upload_size());
+    let prefix = &body[..ROUND.body_offset()];
     assert!(
-        challenge
-            .check_reply(&upload, &answer_query(&round, &query))
-            .is_ok()
+        UploadPrefix::parse(&ROUND, &entry, prefix)
+            .unwrap()
+            .verify_proof()
     );
-    let edits: [fn(&mut ValidationQuery); 6] = [
-        |query| query.model_digest = ModelDigest::NONE,
-        |query| query.device_id.0[0] ^= 1,
-        |query| query.encapsulation.0[31] ^= 0x80,
-        |query| query.encapsulation.0 = [0; 32],
-        |query| query.header[0] ^= 1,
-        |query| query.header[32] ^= 1,
-    ];
-    for edit in edits {
-        assert_eq!(
-            answer_query(&round, &alter(&query, edit)),
-            ValidationReply::InvalidTag
-        );
-    }
-    for reply in [
-        ValidationReply::InvalidTag,
-        ValidationReply::Share(Vec::new()),
-    ] {
-        assert_eq!(
-            challenge.check_reply(&upload, &reply).err(),
-            Some(InvalidUpload::Proof)
-        );
+    let resized = [0, prefix.len() - 1, prefix.len() + 1].map(|size| body[..size].to_vec());
+    for (index, bytes) in flip_each_byte(prefix).chain(resized).enumerate() {
+        let error = UploadPrefix::parse(&ROUND, &entry, &bytes).err();
+        assert_eq!(error, Some(UploadError::Damaged), "byte {index}");
     }
 }
 
 #[test]
-fn a_simulated_dropout_gets_a_share() {
-    let (entry, header) = prepare_dropout(
-        &ROUND,
-        &FIXTURE.derive_device(find_first_selected()),
-        &[2; 32],
-    )
-    .unwrap();
-    let (entry, challenge) = (
-        ROUND.validate_entry(&entry).unwrap(),
-        RoundChallenge::new(&ROUND, &[1; 32]),
-    );
-    let mut validator = challenge.create_validator(&entry);
-    validator.update(&header);
-    let reply = answer_query(
-        &ROUND,
-        &challenge.build_query(&entry, validator.header().unwrap()),
-    );
-    assert!(matches!(reply, ValidationReply::Share(_)));
+fn an_upload_that_is_copied_to_another_device_or_model_does_not_parse() {
+    let Submission { entry, body, .. } = prepare(&ROUND, find_first_selected());
+    let copied_entry = sign_again(&FIXTURE.derive_device(u64::MAX), &entry);
+    let other_model = ROUND.clone().with_model(ModelDigest::NONE);
+    for (round, entry) in [(&*ROUND, copied_entry), (&other_model, entry)] {
+        let error = UploadPrefix::parse(round, &entry, &body[..round.body_offset()]).err();
+        assert_eq!(error, Some(UploadError::Damaged));
+    }
 }
 
 #[test]
-fn an_entry_for_another_model_is_not_summed() {
-    let accumulator =
-        MemberAccumulator::new(ROUND.clone(), FIXTURE.derive_round_key(ROUND.number()));
-    let empty = accumulator.to_release(Digest::default());
-    let other = prepare(
-        &ROUND.clone().with_model(ModelDigest::NONE),
-        find_first_selected(),
-    )
-    .entry;
-    assert_eq!(
-        (accumulator.round_key())
-            .sum_entries(&ROUND, &[PUBLISHED.members.entries()[1], other])
-            .err(),
-        Some(InvalidEntry {
-            index: 1,
-            source: EntryError::InvalidSignature
-        })
-    );
-    assert!(accumulator.export_key().matches_release(&empty));
-    assert!(
-        !accumulator
-            .export_key()
-            .matches_release(&PUBLISHED.outcome.to_release().unwrap())
-    );
+fn a_simulated_dropout_passes_every_check_before_its_body() {
+    let (entry, prefix) = prepare_dropout(&ROUND, &FIXTURE.derive_device(find_first_selected()));
+    assert!(ROUND.validate_entry(&entry).is_ok());
+    assert!(UploadPrefix::parse(&ROUND, &entry, &prefix).is_ok());
 }
