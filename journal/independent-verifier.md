@@ -2,7 +2,7 @@
 
 ## Problem
 
-The test vectors are generated by the code that they test, so they cannot show that docs/protocol.md and
+The test vectors are generated by the code that they test, so they cannot show that spec/protocol.md and
 docs/cryptography.md are enough for a second implementation. `verifier/` was written from the documents and the
 vectors by an author who had not read the Rust source or the Python scripts.
 

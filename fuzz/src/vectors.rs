@@ -10,7 +10,7 @@ use serde_json::Value;
 pub static VECTORS: LazyLock<[Value; 2]> = LazyLock::new(|| {
     [
         include_str!("../../test-vectors/v1/protocol.json"),
-        include_str!("../../test-vectors/protocol.json"),
+        include_str!("../../test-vectors/v2/protocol.json"),
     ]
     .map(|text| serde_json::from_str(text).unwrap())
 });
@@ -39,7 +39,7 @@ pub fn list_published_documents(field: &str) -> [Vec<u8>; 2] {
 /// Returns `field` of each case in the list `list_name` of the epoch vectors.
 pub fn list_epoch_documents(list_name: &str, field: &str) -> Vec<Vec<u8>> {
     let vectors: Value =
-        serde_json::from_str(include_str!("../../test-vectors/epochs.json")).unwrap();
+        serde_json::from_str(include_str!("../../test-vectors/v2/epochs.json")).unwrap();
     let cases = vectors[list_name].as_array().unwrap();
     cases.iter().map(|case| decode_hex(&case[field])).collect()
 }

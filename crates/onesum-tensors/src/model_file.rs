@@ -1,4 +1,4 @@
-//! The file in which a trainer publishes a model. `docs/protocol.md` defines it.
+//! The file in which a trainer publishes a model. `spec/protocol.md` defines it.
 //!
 //! A *tensor file* is the one safetensors encoding of named tensors and their training settings. Its
 //! digest is that of [`Model::Tensors`](crate::Model::Tensors), so a device gets the same digest from

@@ -20,7 +20,7 @@ static OUTCOMES: LazyLock<[Outcome; 2]> = LazyLock::new(|| {
 
 static RESULTS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
     let mut results = list_published_documents("sum");
-    results[1].extend(include_bytes!("../../../test-vectors/protocol-opening.bin"));
+    results[1].extend(include_bytes!("../../../test-vectors/v2/protocol-opening.bin"));
     results
 });
 
