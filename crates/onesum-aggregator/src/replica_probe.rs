@@ -64,7 +64,9 @@ impl ReplicaProbe {
         failures: &FailureLog,
     ) -> Result<()> {
         // Only the ledger shows a pending recovery, but a status must not need the ledger.
-        let _ = timeout(PROBE_INTERVAL, view.refresh()).await;
+        if view.head().is_none() {
+            let _ = timeout(PROBE_INTERVAL, view.refresh()).await;
+        }
         loop {
             let head = view.head();
             let report = Arc::new(probe_replicas(quorum, head.as_deref()).await);

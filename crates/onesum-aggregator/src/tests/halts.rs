@@ -1,7 +1,14 @@
 //! A certificate that the replicas lack or contradict halts the epoch, wherever it is found.
 
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use onesum_enclave::message::{Call, Request};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
+use onesum_quorum::testing::TestReplica;
+use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_state::blobs::build_outcome_directory;
 use onesum_storage::testing::FaultInjector;
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -122,6 +129,25 @@ async fn a_stored_certificate_of_an_unknown_epoch_halts_only_if_the_replicas_sig
     }
 }
 
+/// Fills the disks of `failing` before any replica adopts an outcome.
+struct DiskFillingLink {
+    inner: Arc<dyn ReplicaLink>,
+    failing: Vec<Arc<TestReplica>>,
+}
+
+#[async_trait]
+impl ReplicaLink for DiskFillingLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        if let Request::Log(onesum_log::Request::AdoptState(state)) =
+            Call::from_bytes(&request).unwrap().request
+            && !state.outcomes.is_empty()
+        {
+            (self.failing.iter()).for_each(|replica| replica.set_disk_full(true));
+        }
+        self.inner.send_request(request).await
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outcome_is_not_served_until_three_replicas_hold_it() {
     let cluster = Cluster::new(1);
@@ -129,20 +155,32 @@ async fn an_outcome_is_not_served_until_three_replicas_hold_it() {
     let round = cluster.fetch_open_round(&node).await;
     let (fixture, replicas) = (&cluster.enclave.fixture, &cluster.enclave.replicas);
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
-    let quorum = cluster.enclave.connect();
-    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
-    let set_disks_full = |is_full| {
-        (replicas[2..].iter()).for_each(|replica| replica.set_disk_full(is_full));
-    };
-    set_disks_full(true);
-    quorum.relay_outcome(&certificate).await.unwrap_err();
+    let failing = replicas[2..].to_vec();
+    let links = (cluster.enclave.to_links().into_iter()).map(|inner| {
+        let failing = failing.clone();
+        Arc::new(DiskFillingLink { inner, failing }) as _
+    });
+    let quorum = Quorum::with_links(cluster.trust().clone(), links);
+    quorum.decide_outcome(&outcome).await.unwrap_err();
+    drop(quorum);
 
     let probe = node.state.upgrade().unwrap().replica_probe.clone();
     for _ in 0..3 {
         probe.wait_for_report(probe.get_report().as_ref()).await;
     }
     assert!(cluster.read_head().await.last_outcome.is_none());
-    set_disks_full(false);
+    assert!(
+        probe
+            .get_report()
+            .unwrap()
+            .states
+            .iter()
+            .flatten()
+            .any(|state| state.next_round == RoundNumber(2))
+    );
+    failing
+        .iter()
+        .for_each(|replica| replica.set_disk_full(false));
     let served = wait_for_value(async || cluster.read_head().await.last_outcome).await;
-    assert_eq!(served.value.statement, certificate.statement);
+    assert_eq!(served.value.statement, outcome);
 }

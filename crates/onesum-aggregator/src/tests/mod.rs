@@ -37,7 +37,7 @@ mod result_rows;
 mod results;
 mod retention;
 mod retries;
-// mod revocation_model;
+mod revocation_model;
 mod staging;
 mod staging_memory;
 mod stale_view;

@@ -148,6 +148,15 @@ async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
     cluster.assert_next_round_publishes(&node).await;
 }
 
+async fn wait_for_release(cluster: &Cluster) {
+    let quorum = cluster.enclave.connect();
+    wait_until_async("every replica holds the release", async || {
+        (quorum.probe_replicas().await.iter())
+            .all(|state| matches!(state, Ok(state) if state.holds_release))
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
     let cluster = Cluster::new(2);
@@ -158,14 +167,7 @@ async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
         call.matches(CallKind::PutBlob, "results/")
     });
     cluster.close_round().await;
-    let quorum = cluster.enclave.connect();
-    wait_until_async("every replica holds the release", async || {
-        let states = quorum.probe_replicas().await;
-        states
-            .iter()
-            .all(|state| matches!(state, Ok(state) if state.holds_release))
-    })
-    .await;
+    wait_for_release(&cluster).await;
 
     let (voters, others) = cluster.enclave.replicas.split_at(2);
     let old_disks: Vec<_> = voters.iter().map(|voter| voter.take_snapshot().0).collect();
@@ -225,13 +227,14 @@ async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
     append.wait_until_triggered().await;
     crash(second).await;
     let result = first.faults.inject_always(Fault::BlockBefore, |call| {
-        call.matches(CallKind::GetBlob, "checkpoints/")
+        call.matches(CallKind::PutBlob, "results/")
     });
     cluster.close_round().await;
     result.wait_until_triggered().await;
+    wait_for_release(&cluster).await;
     crash(first).await;
 
-    // The replicas may have released 1,001 members, and then never vote for the backup's 1,000.
+    // The replicas have released 1,001 members, and so never vote for the backup's 1,000.
     cluster.ledger.restore_snapshot(&backup);
     let node = cluster.start_node().await;
     cluster

@@ -142,7 +142,13 @@ impl Model {
         {
             let (map, waiting_ids) = (read_map(ledger).await.unwrap().unwrap(), BTreeSet::new());
             (snapshot
-                .migrate_ledger(ledger, cluster.trust(), &map, &waiting_ids)
+                .migrate_ledger(
+                    ledger,
+                    cluster.trust(),
+                    &map,
+                    &cluster.enclave.sign_genesis(),
+                    &waiting_ids,
+                )
                 .await)
                 .unwrap();
         }

@@ -31,11 +31,12 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "schedule record 6: 93bf53ff",
+            "schedule record 7: 93bf53ff",
+            "link record 1: 00e5fbd6",
             "clock record 3: e83ca165",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",
-            "batch record 2: 1f47c98a",
+            "batch record 3: afb20bed",
             "coverage record 1: d9f08d18",
             "model record 1: 18f8d967",
             "lineage record 3: 0b8e5794",

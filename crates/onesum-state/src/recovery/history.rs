@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use onesum_protocol::{
-    Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Document, Hashable, Outcome,
+    Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Document, Hashable, LinkKind, Outcome,
     ROUNDS_PER_RECOVERY, RoundNumber, Task, Witness,
 };
 use onesum_quorum::Quorum;
@@ -79,12 +79,15 @@ impl History {
         Ok(())
     }
 
-    /// Halts the epoch if the replicas lack or contradict the ledger's certificate.
+    /// Halts the epoch if the replicas lack or contradict the ledger's certificate or its last roster change.
     pub async fn check_ledger_certificate(&self) -> Result<()> {
         let head = self.read_head().await?;
-        if let Some(witness) = head.last_certificate().cloned().map(build_witness)
-            && self.is_refuted_by_replicas(&witness, &head).await?
-        {
+        let witness = Witness {
+            epochs: head.trust.task.to_chain(),
+            outcome: head.last_certificate().cloned(),
+            descriptor: None,
+        };
+        if self.is_refuted_by_replicas(&witness, &head).await? {
             self.halt_epoch(&witness).await?;
         }
         Ok(())
@@ -109,7 +112,13 @@ impl History {
 
     async fn is_refuted_by_replicas(&self, witness: &Witness, head: &Head) -> Result<bool> {
         let task = &head.trust.task;
-        if !has_unknown_link(witness, task) && select_certificates(witness, task) == (None, None) {
+        // Every replica that counts has the link with which the ledger's epoch began.
+        let changes_roster = (witness.epochs.links().last())
+            .is_some_and(|last| last.link.proposal.kind == LinkKind::RosterChange);
+        if !changes_roster
+            && !has_unknown_link(witness, task)
+            && select_certificates(witness, task) == (None, None)
+        {
             return Ok(false);
         }
         head.links.bind_quorum(&self.quorum)?;

@@ -233,6 +233,6 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 4: 34a226a9");
+        assert_eq!(actual, "ledger summary 5: 034a6e0b");
     }
 }
