@@ -330,6 +330,6 @@ fn a_history_file_reads_back() {
     );
     assert!(events.map(Result::unwrap).eq([event]));
 
-    let error = read_history(&br#"{"version":2}"#[..]).err().unwrap();
-    assert!(error.to_string().contains("format version 2"));
+    let error = read_history(&br#"{"version":1}"#[..]).err().unwrap();
+    assert!(error.to_string().contains("format version 1"));
 }

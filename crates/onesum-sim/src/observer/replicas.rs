@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use onesum_aggregator::AggregatorConfig;
 use onesum_enclave::message::{Reply, Request};
-use onesum_log::{Confirmation, Reply as LogReply, Request as LogRequest, Response, VerifiedState};
+use onesum_log::{
+    Command, Confirmation, Reply as LogReply, Request as LogRequest, Response, VerifiedState,
+};
 use onesum_protocol::{CertifiedBatch, Digest, Document, MemberSet, RoundNumber, Vote};
 use onesum_quorum::{HttpLink, ReplicaLink};
 use onesum_transport::{ClientTls, build_client};
@@ -113,7 +115,8 @@ impl Replicas {
         Some(votes.get(..state.replica_set().quorum_size())?.to_vec())
     }
 
-    /// Has the replicas certify and adopt the state after a decided command.
+    /// Has the replicas certify the state after a decided command. They adopt it only after a
+    /// release, since a second outcome would halt the service, and with it the run.
     pub async fn apply_decision(
         &self,
         state: &VerifiedState,
@@ -121,6 +124,7 @@ impl Replicas {
         confirmation: Confirmation,
     ) -> Option<()> {
         let successor = state.apply_command(&confirmation.proposal.command).ok()?;
+        let is_release = matches!(confirmation.proposal.command, Command::Release { .. });
         let replies = self
             .broadcast(round, LogRequest::SignState(confirmation))
             .await;
@@ -129,7 +133,9 @@ impl Replicas {
             _ => None,
         }));
         let request = LogRequest::AdoptState(Box::new(successor.assemble(&votes)?));
-        drop(self.broadcast(round, request).await);
+        if is_release {
+            drop(self.broadcast(round, request).await);
+        }
         Some(())
     }
 
