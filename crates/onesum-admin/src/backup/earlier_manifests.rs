@@ -142,7 +142,7 @@ fn convert_version_2(old: BackupManifestV2, reinstated_devices: Vec<DeviceId>) -
 
 #[cfg(test)]
 mod tests {
-    use onesum_protocol::testing::fingerprint_layout;
+    use onesum_testing::extract_fixture;
 
     use super::*;
 
@@ -159,10 +159,23 @@ mod tests {
     }
 
     #[test]
-    fn versions_3_and_4_keep_their_layouts() {
-        let actual = fingerprint_layout::<BackupManifestV3>();
-        assert_eq!(actual, "backup manifest 3: 9a27f5bb");
-        let actual = fingerprint_layout::<BackupManifestV4>();
-        assert_eq!(actual, "backup manifest 4: 7e47b318");
+    fn the_stored_manifests_of_versions_3_and_4_are_decoded_with_their_epochs_and_certificates() {
+        for (name, version, epoch_count) in [
+            ("v4/1004ca0-local", 3, 0),
+            ("v5/650c5a4-local", 4, 0),
+            ("v6/stores", 4, 0),
+            ("v6/recovered", 4, 1),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            extract_fixture(name, directory.path());
+            let bytes = std::fs::read(directory.path().join("backup/backup.bin")).unwrap();
+            let manifest = BackupManifest::decode_file(&bytes).unwrap();
+            let actual = (bytes[4], manifest.epochs.legacy_epochs().len());
+            assert_eq!(actual, (version, epoch_count), "{name}");
+            let certificate = manifest.last_certificate.unwrap();
+            assert_eq!(certificate.statement.round().next(), manifest.pending_round);
+            let digest = Digest::hash_bytes(&certificate.to_bytes());
+            assert!(manifest.blobs.iter().any(|blob| blob.digest == digest.0));
+        }
     }
 }

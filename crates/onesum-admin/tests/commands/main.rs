@@ -4,5 +4,6 @@ mod activation;
 mod concurrency;
 mod crashes;
 mod harness;
+mod marks;
 mod recovery;
 mod volumes;

@@ -1,8 +1,9 @@
 //! What a recovery continues, after the loss of every replica and of the ledger's latest records.
 
 use onesum_admin::{AdminError, ConfigurationChange, LostResults, RestoreOptions, ResultRetention};
-use onesum_protocol::Digest;
-use onesum_storage::{Ledger, StoreId};
+use onesum_protocol::{Digest, Document, RoundNumber, Witness};
+use onesum_state::ledger::keys;
+use onesum_storage::{Ledger, StoreId, Transaction};
 
 use crate::harness::*;
 
@@ -73,6 +74,38 @@ async fn a_recovery_after_the_loss_of_the_ledger_and_every_replica_extends_the_c
         deployment.read_agreed_map().await.ledger_id,
         deployment.ledger.read_id().await.unwrap()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_extends_the_ledger_and_supersedes_a_fork_and_every_witnessed_round() {
+    let deployment = Deployment::start().await;
+    let (admin, fixture) = (deployment.connect(), &deployment.enclave.fixture);
+    let [first, second, _] = &fixture.owner_keys;
+    // A copy with its own replicas has recovered once, and its owners have signed a second recovery.
+    let copy = Deployment::start().await;
+    copy.recover().await;
+    let fork_request = copy.permit_recovery().await;
+    deployment.recover().await;
+    let link_digest = admin.read_trust().await.unwrap().task.link_digest();
+    lose_replicas(&deployment);
+    let inspection = admin.inspect_replicas().await.unwrap();
+    let plan_recovery = async |known_request| {
+        let signing = admin.sign_recovery([first, second], known_request, &inspection, &[]);
+        let proposal = signing.await.unwrap().to_proposal();
+        (Some(proposal.previous_digest), proposal.recovery_count)
+    };
+    assert_eq!(plan_recovery(None).await, (link_digest, 2));
+    assert_eq!(plan_recovery(Some(&fork_request)).await, (link_digest, 3));
+
+    let later = fixture.recover(None, 7);
+    let round = later.derive_round(RoundNumber(7_000_000_002));
+    let witness = Witness {
+        descriptor: Some(later.certify(*round.descriptor())),
+        ..Witness::default()
+    };
+    let halt = Transaction::new().put(keys::ROLLBACK, witness.to_bytes());
+    let _unconditional = deployment.ledger.commit(halt).await.unwrap();
+    assert_eq!(plan_recovery(None).await, (link_digest, 8));
 }
 
 #[tokio::test(start_paused = true)]
