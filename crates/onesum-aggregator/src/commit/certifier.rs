@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::pacing::Pacing;
 use super::queue::{CertifiedUploads, CommitQueue, QueuedUpload, UploadFailure};
+use super::selector::find_open_round;
 use crate::announcements::Announcements;
 use crate::error::{AggregatorError, Result};
 
@@ -67,8 +68,7 @@ impl Certifier<'_> {
     /// Gives each of `uploads`, which are of one round, a decision or a reply, or queues it again.
     async fn certify_uploads(&self, uploads: Vec<QueuedUpload>) -> Result<()> {
         let number = uploads[0].pending.round;
-        let Some((log, round)) = super::find_open_round(self.view, self.announcements, number)
-        else {
+        let Some((log, round)) = find_open_round(self.view, self.announcements, number) else {
             uploads.into_iter().for_each(QueuedUpload::settle);
             return Ok(());
         };

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use onesum_protocol::api::RefusalReason;
-use onesum_protocol::{DeviceId, Round};
+use onesum_protocol::{DeviceId, Round, RoundNumber};
 use onesum_state::ledger::{LedgerView, RoundLog};
 use tokio::time::{Instant, sleep_until};
 
@@ -65,8 +65,7 @@ impl Selector<'_> {
     /// others return to the queue, since the log does not settle them until this commit is in it.
     fn select_decisions(&self, decisions: Vec<Decision>) -> Option<Commit> {
         let number = decisions.first()?.round();
-        let Some((log, round)) = super::find_open_round(self.view, self.announcements, number)
-        else {
+        let Some((log, round)) = find_open_round(self.view, self.announcements, number) else {
             for decision in decisions {
                 match decision {
                     Decision::Certified(one) => {
@@ -130,4 +129,15 @@ impl Selector<'_> {
         self.queue.requeue_uploads(batch.uploads);
         None
     }
+}
+
+/// Returns the log of round `number`, and the round with its model, unless it has closed.
+pub(super) fn find_open_round(
+    view: &LedgerView,
+    announcements: &Announcements,
+    number: RoundNumber,
+) -> Option<(Arc<RoundLog>, Round)> {
+    let (model, log) = (view.head()?.get_model(number), view.get_log(number).ok()?);
+    let round = announcements.get(number)?.round.clone().with_model(model);
+    (!log.is_complete()).then_some((log, round))
 }

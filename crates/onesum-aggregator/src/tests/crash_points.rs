@@ -3,16 +3,18 @@
 //! Each step is tried with a failure before and after its effect, an effect that applies late, a
 //! crash before and after it, and a pause that ends only when another node has finished the round.
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use onesum_admin::{RepairMode, StoreChange};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
+use onesum_quorum::testing::ReplicaFault;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
-use onesum_storage::{Ledger, StoreAddress, StoreId};
+use onesum_storage::{Backend, BlobName, Ledger, Record, StoreAddress, StoreId, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
+use tokio::sync::OnceCell;
 
 use super::batches::{restart_replicas, wait_for_repair};
 use super::harness::{Cluster, Phone, TestNode, crash, get_code};
@@ -93,7 +95,7 @@ async fn a_fault_at_any_step_of_finalization_gives_the_same_result() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_fault_at_any_step_of_repairing_a_replica_keeps_every_receipt() {
+async fn a_fault_at_any_step_of_repairing_a_replica_keeps_every_seed() {
     for step in REPAIR_STEPS {
         join_all(
             SCENARIOS.map(|(fault, continuation)| run_repair_scenario(step, fault, continuation)),
@@ -131,12 +133,62 @@ async fn a_fault_at_any_step_of_taking_a_lost_map_back_keeps_every_receipt() {
     }
 }
 
-/// Every scenario's first round has the same keys, so they all share one set of submissions.
+/// The members of each scenario that its own node commits. It then has a checkpoint to supersede.
+const UPLOADED_MEMBER_COUNT: usize = 40;
+
+/// The phones of the first round, and what a node that is gone has stored for most of them.
+struct FirstRound {
+    phones: Vec<Phone>,
+    /// In the order of the log.
+    records: Vec<Record>,
+    /// Each after the index of its store.
+    blobs: Vec<(usize, BlobName, Bytes)>,
+}
+
+impl FirstRound {
+    async fn create() -> Self {
+        let cluster = Cluster::new(2);
+        let node = cluster.start_node().await;
+        let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1_000);
+        (cluster.upload_all(&node, &phones[UPLOADED_MEMBER_COUNT..])).await;
+        crash(node).await;
+        let mut records = cluster.ledger.scan("rounds/1/log/", "").await.unwrap();
+        records.sort_by_key(|record| record.version);
+        let mut blobs = Vec::new();
+        for (index, store) in cluster.stores.iter().enumerate() {
+            for directory in ["checkpoints", "batches"] {
+                for name in store.list(directory).await.unwrap() {
+                    // The deletion of a superseded checkpoint outlives its node.
+                    let content = store.get(&name).await.ok();
+                    blobs.extend(content.map(|content| (index, name, content)));
+                }
+            }
+        }
+        Self {
+            phones,
+            records,
+            blobs,
+        }
+    }
+}
+
+/// Every scenario's first round has the same keys, so they all share one set of submissions, and the
+/// replicas check most of those only once.
 async fn fill_first_round(cluster: &Cluster, node: &TestNode) -> Vec<Phone> {
-    static PHONES: OnceLock<Vec<Phone>> = OnceLock::new();
-    let round = cluster.fetch_open_round(node).await;
-    let phones = PHONES.get_or_init(|| cluster.prepare_phones(&round, 1_000));
-    cluster.upload_all(node, phones).await;
+    static FIRST_ROUND: OnceCell<FirstRound> = OnceCell::const_new();
+    let FirstRound {
+        phones,
+        records,
+        blobs,
+    } = FIRST_ROUND.get_or_init(FirstRound::create).await;
+    for (index, name, content) in blobs {
+        (cluster.stores[*index].put(name, content.clone()).await).unwrap();
+    }
+    for record in records {
+        let put = Transaction::new().put(&record.key, record.value.clone());
+        let _unconditional = cluster.ledger.commit(put).await.unwrap();
+    }
+    (cluster.upload_all(node, &phones[..UPLOADED_MEMBER_COUNT])).await;
     phones.clone()
 }
 
@@ -278,12 +330,12 @@ async fn run_finalization_scenario(
     }
 }
 
-/// Replaces a replica's disk. Later only that replica and one other can supply the members' seeds.
+/// Replaces a replica's disk. The next replacement then needs the stored envelopes of that replica.
 async fn run_repair_scenario((kind, fragment): Step, fault: Fault, continuation: Continuation) {
     println!("{kind:?} {fragment} {fault:?} {continuation:?}");
     let cluster = Cluster::new(2);
     let first_node = cluster.start_node().await;
-    let members = fill_first_round(&cluster, &first_node).await;
+    cluster.fill_round(&first_node, 40).await;
     crash(first_node).await;
     let (faults, replicas) = (FaultInjector::new(), &cluster.enclave.replicas);
     let handle = faults.inject_always(fault, move |call| call.matches(kind, fragment));
@@ -311,19 +363,9 @@ async fn run_repair_scenario((kind, fragment): Step, fault: Fault, continuation:
 
     restart_replicas(&cluster);
     replicas[1].wipe();
-    let node = cluster.start_node().await;
-    wait_until_async("replica 1 has joined", async || {
-        cluster
-            .enclave
-            .connect()
-            .fetch_replica_state(1)
-            .await
-            .is_ok()
-    })
-    .await;
-    replicas[2].stop();
-    cluster.close_round().await;
-    cluster.assert_published(&node, &members).await;
+    // No two replicas can then forward the seeds to replica 0 again.
+    replicas[2].set_fault(Some(ReplicaFault::ForwardsFalseSeeds));
+    wait_for_repair(&cluster.start_node().await).await;
 }
 
 /// Moves a store or replaces its disk during a round. The command fails or crashes, and is repeated.
