@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView};
 use onesum_state::recovery::LedgerMarks;
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
@@ -91,12 +91,15 @@ impl Models {
 
     /// Returns a current head.
     async fn check_assignment(&self, signed: &Signed<ModelAssignment>) -> RequestResult<Arc<Head>> {
-        // The chain of a migrated task says which digest an assignment names.
-        self.readiness.check_started()?;
-        let round = (signed
-            .verify_assignment(&self.trust.get())
-            .map_err(Problem::from)?)
-        .round;
+        // An assignment names no epoch, and one for a round in a gap gets its own error.
+        let trust = Trust {
+            task: self.trust.root().clone(),
+            ..self.trust.file().clone()
+        };
+        let round = signed
+            .verify_assignment(&trust)
+            .map_err(Problem::from)?
+            .round;
         self.check_ledger().await?;
         let head = apply_storage_timeout(self.view.refresh()).await??;
         let open_round = head.open_round();
