@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_quorum::testing::ReplicaFault;
 use onesum_runtime::unwrap_joined;
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
@@ -48,8 +49,9 @@ pub enum HostFault {
     Pause,
     /// Every write fails.
     FullDisk,
-    /// Every validation reply of a replica has a flipped bit.
-    CorruptValidation,
+    /// A replica lies in every reply that this concerns.
+    #[strum(to_string = "lie {0:?}")]
+    Lie(ReplicaFault),
     /// The first request of each release waits at the replica until the fault ends.
     DelayedRelease,
     /// Each request for a replica's signature on an outcome waits until the fault ends.

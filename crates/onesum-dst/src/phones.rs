@@ -1,7 +1,7 @@
 //! Phones that join one round each with the real client, over the network.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use onesum_client::{
     Client, ClientError, DeviceStore, MemoryDevice, PreparedUpload, SubmitOptions, Wait,
@@ -9,7 +9,7 @@ use onesum_client::{
 };
 use onesum_protocol::api::{ErrorCode, RefusedUpload};
 use onesum_protocol::testing::prepare_faulty_submission;
-use onesum_protocol::{DeviceId, ModelDigest, Receipt, Round, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, Hashable, ModelDigest, Receipt, Round, RoundNumber};
 use onesum_sim::discrepancy::{Discrepancy, check_refusal};
 use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord};
 use onesum_sim::{Behavior, Population, Recorder, Scenario, derive_update};
@@ -70,9 +70,11 @@ impl Phones {
             number,
             device_id,
         );
-        let update = derive_update(&self.scenario, *round.task().layout(), number, phone_index);
+        let update = derive_update(&self.scenario, round.task(), number, phone_index);
 
-        let submission = self.submit_update(plan, &recorder, &device, &round, update);
+        let damaged_entry = OnceLock::new();
+        let submission =
+            self.submit_update(plan, &recorder, &device, &round, update, &damaged_entry);
         let result = tokio::select! {
             result = submission => Some(result),
             () = sleep(plan.upload_duration), if plan.behavior == Behavior::DropsOutDuringUpload => None,
@@ -108,7 +110,8 @@ impl Phones {
             entry_digest: history
                 .attempts()
                 .last()
-                .map(|attempt| attempt.entry_digest),
+                .map(|attempt| attempt.entry_digest)
+                .or(damaged_entry.into_inner()),
             prepare_cpu_us: None,
             attempt_result,
             download,
@@ -164,6 +167,7 @@ impl Phones {
         }
     }
 
+    /// A device's history lacks an upload with a damaged envelope, so `damaged_entry` gets its digest.
     async fn submit_update(
         &self,
         plan: PhonePlan,
@@ -171,6 +175,7 @@ impl Phones {
         device: &Arc<MemoryDevice>,
         round: &Round,
         update: Vec<i32>,
+        damaged_entry: &OnceLock<Digest>,
     ) -> Result<Receipt, ClientError> {
         let client = create_client(&self.cluster, plan, Some(recorder));
         if plan.behavior == Behavior::Unmodified {
@@ -182,6 +187,9 @@ impl Phones {
             return client.submit(device.clone(), update, &options).await;
         }
         let upload = prepare_with_behavior(plan.behavior, device, round, &update);
+        if plan.behavior == Behavior::DamagedEnvelope {
+            damaged_entry.get_or_init(|| upload.ticket.entry.digest());
+        }
         let Some(second_upload) = plan.second_upload else {
             return client.upload(&upload).await;
         };
@@ -236,7 +244,7 @@ fn prepare_with_behavior(
     round: &Round,
     update: &[i32],
 ) -> PreparedUpload {
-    let Some(fault) = behavior.to_upload_fault() else {
+    let Some(fault) = behavior.select_upload_fault(rand::random(), round.seed_count()) else {
         return prepare_upload(device, round, update).expect("the update is valid and unused");
     };
     let submission =
@@ -253,7 +261,7 @@ fn count_phone(record: &PhoneRecord) {
         _ => return,
     };
     trace::add_count(format!("phones {verdict}"), 1);
-    if behavior.is_faulty() || behavior.is_racing() {
+    if behavior.is_faulty() || behavior.is_racing() || behavior == Behavior::DamagedEnvelope {
         trace::add_count(format!("phones {verdict}: {behavior:?}"), 1);
     }
 }

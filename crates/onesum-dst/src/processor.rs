@@ -15,8 +15,8 @@ pub enum Work {
     Batch,
     /// An aggregator reads another node's reply, which only waits for earlier work.
     Reply,
-    /// A replica answers a validation query.
-    Query,
+    /// A replica checks one upload of a batch.
+    UploadCheck,
     /// A store hashes and writes a blob.
     StoreWrite,
 }
@@ -27,7 +27,7 @@ impl Work {
         Duration::from_micros(match self {
             Self::Upload | Self::Batch => 500,
             Self::Reply => 0,
-            Self::Query => 400,
+            Self::UploadCheck => 400,
             Self::StoreWrite => 100,
         })
     }

@@ -97,11 +97,6 @@ impl Trainer {
         });
     }
 
-    /// Returns the model of the call that ended last, or [`ModelDigest::NONE`] before the first.
-    pub fn get_last_model(&self) -> ModelDigest {
-        (self.assignments.lock().last()).map_or(ModelDigest::NONE, |assignment| assignment.model)
-    }
-
     /// Requires `outcome` to certify the accepted model and no other.
     pub fn check_outcome(&self, outcome: &Outcome) {
         let (round, certified) = (outcome.round(), outcome.model_digest);

@@ -55,7 +55,11 @@ pub(super) fn connect_dependencies(
         Host::Aggregator(index) => Some(build_zone(index)),
         _ => None,
     };
-    let (clock, disks) = (cluster.clock, cluster.stores.clone());
+    let (clock, disks, replica_count) = (
+        cluster.clock,
+        cluster.stores.clone(),
+        cluster.replicas.len(),
+    );
     let (cluster, process) = (cluster.clone(), process.clone());
     let connect = move |target| {
         Arc::new(Link {
@@ -65,7 +69,7 @@ pub(super) fn connect_dependencies(
         })
     };
     let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
-    let quorum = Quorum::with_links(trust, std::array::from_fn(connect_replica));
+    let quorum = Quorum::with_links(trust, (0..replica_count).map(connect_replica));
     let ledger = Arc::new(LedgerLink(connect(Host::Ledger), ledger));
     let opener = VolumeOpener::from_fn(move |address| {
         let index = find_store_host(address);

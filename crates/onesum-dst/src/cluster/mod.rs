@@ -1,4 +1,4 @@
-//! A deployment in memory: aggregators, a ledger, stores and four replicas on one network.
+//! A deployment in memory: aggregators, a ledger, stores and replicas on one network.
 
 mod http;
 mod ledger_reader;

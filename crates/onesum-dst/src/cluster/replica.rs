@@ -1,18 +1,21 @@
-//! One replica's host. It serves one call at a time, and replies only once the
-//! enclave's state is on disk.
+//! One replica's host. It serves one call at a time, and replies only once the enclave's state is
+//! on disk. Only a job waits for neither.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onesum_enclave::message::{Call, Reply, Request, Role};
+use futures::future::join_all;
+use onesum_enclave::message::{Call, CallKind, Reply, Request};
+use onesum_log::{self as log, Command};
 use onesum_protocol::{Digest, Document};
-use onesum_quorum::testing::{DiskSnapshot, TestReplica};
+use onesum_quorum::testing::{DiskSnapshot, ReplicaFault, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::Cluster;
 use crate::network::{ConnectionError, Host, HostFault};
+use crate::plan::CloneDisk;
 use crate::processor::Work;
 use crate::trace::{self, format_variant_name};
 
@@ -56,6 +59,13 @@ impl ReplicaHost {
         self.state.lock().original.clone()
     }
 
+    /// Permits a link at every instance.
+    pub fn permit_link(&self, proposal_digest: Digest) {
+        let state = self.state.lock();
+        state.original.permit_link(proposal_digest);
+        (state.clone.iter()).for_each(|(clone, _)| clone.permit_link(proposal_digest));
+    }
+
     /// Kills and starts every instance. A store in flight gets no reply, and may be lost.
     pub fn restart(&self) {
         let mut state = self.state.lock();
@@ -72,13 +82,16 @@ impl ReplicaHost {
         self.get_original().roll_back(snapshot);
     }
 
-    /// Starts a second instance on a new, empty host, or else from a copy of the whole host.
-    pub fn start_clone(&self, is_empty: bool) {
+    /// Starts a second instance on another host.
+    pub fn start_clone(&self, disk: CloneDisk) {
         let mut state = self.state.lock();
-        let clone = match is_empty {
-            true => state.original.start_replacement(),
-            false => state.original.start_clone(),
+        let clone = match disk {
+            CloneDisk::Empty => state.original.start_replacement(),
+            CloneDisk::FileCopy | CloneDisk::BlockCopy => state.original.start_clone(),
         };
+        if disk == CloneDisk::FileCopy {
+            clone.restart_from_copy();
+        }
         let routing = match rand::random() {
             true => Routing::RandomHalf,
             false => Routing::EvenAggregators,
@@ -96,15 +109,6 @@ impl ReplicaHost {
         self.restart();
     }
 
-    pub fn is_voter(&self) -> bool {
-        let request = Request::GetStatus {
-            challenge: Digest::default(),
-            recipient: None,
-        };
-        let reply = self.get_original().handle_request(&request);
-        matches!(reply, Reply::Status(reply) if reply.role == Role::Voter)
-    }
-
     /// Passes `frame` to an instance, and adds the exchange to the history. A call that has had to
     /// wait is dropped if its caller has `disconnected`.
     pub async fn serve_call(
@@ -117,17 +121,30 @@ impl ReplicaHost {
         let (network, host) = (&cluster.network, Host::Replica(self.index));
         let Call { request, .. } =
             Call::from_bytes(frame).expect("a call of the simulation decodes");
-        let delays: &[_] = match request {
+        let delays: &[_] = match &request {
             Request::DescribeRelease { .. } => &[HostFault::DelayedRelease],
-            Request::SignOutcome(_) => &[HostFault::DelayedOutcome],
+            Request::Log(log::Request::SignState(confirmation))
+                if matches!(confirmation.proposal.command, Command::Outcome { .. }) =>
+            {
+                &[HostFault::DelayedOutcome]
+            }
             _ => &[],
         };
+        let is_job = CallKind::from_encoded(frame) == CallKind::Job;
         let wait_for_turn = async {
-            if let Request::ValidateUpload(_) = request {
-                network.run_work(host, Work::Query).await;
+            if let Request::SignBatch { uploads, .. } = &request {
+                join_all(
+                    uploads
+                        .iter()
+                        .map(|_| network.run_work(host, Work::UploadCheck)),
+                )
+                .await;
             }
             network.wait_for_recovery(host, delays).await;
-            self.queue.lock().await
+            match is_job {
+                true => None,
+                false => Some(self.queue.lock().await),
+            }
         };
         let _turn = tokio::select! {
             biased;
@@ -138,9 +155,10 @@ impl ReplicaHost {
             return Err(ConnectionError);
         }
         let instance = self.select_instance(source);
-        let is_corrupted = network.has_fault(host, HostFault::CorruptValidation);
+        let lie = (ReplicaFault::ALL.into_iter())
+            .find(|&lie| network.has_fault(host, HostFault::Lie(lie)));
         let disk = instance.take_snapshot();
-        instance.set_validation_corrupted(is_corrupted);
+        instance.set_fault(lie);
         instance.set_disk_full(network.has_fault(host, HostFault::FullDisk));
         let reply_frame = (instance.handle_frame(frame)).expect("the instance is running");
         instance.set_disk_full(false);
@@ -150,10 +168,14 @@ impl ReplicaHost {
             (self.state.lock().unsynced_store.take()).ok_or(ConnectionError)?;
         }
         let reply = Reply::from_bytes(&reply_frame).expect("a replica's reply decodes");
-        if is_corrupted && matches!(reply, Reply::Validation(_)) {
-            trace::add_count("corrupted validation replies", 1);
+        match &reply {
+            Reply::Envelopes(envelopes) => {
+                trace::add_count("envelopes forwarded", envelopes.len() as u64)
+            }
+            Reply::Batch(_) if lie.is_some() => trace::add_count("batches at a lying replica", 1),
+            _ => {}
         }
-        self.record_exchange(cluster, source, request, reply);
+        self.record_exchange(cluster, source, request, reply, is_job);
         Ok(reply_frame.into())
     }
 
@@ -166,17 +188,31 @@ impl ReplicaHost {
         clone.map_or(&state.original, |(clone, _)| clone).clone()
     }
 
-    fn record_exchange(&self, cluster: &Cluster, source: Host, request: Request, reply: Reply) {
-        let (index, request_name) = (self.index, format_variant_name(&request));
+    fn record_exchange(
+        &self,
+        cluster: &Cluster,
+        source: Host,
+        request: Request,
+        reply: Reply,
+        is_job: bool,
+    ) {
+        let index = self.index;
+        let request_name = match &request {
+            Request::Log(request) => format_variant_name(request),
+            request => format_variant_name(request),
+        };
         let reply_text = match &reply {
             Reply::Refused(refusal) => refusal.to_string(),
+            Reply::Log(log::Response(Err(refusal))) => refusal.to_string(),
+            Reply::Log(log::Response(Ok(reply))) => format_variant_name(reply),
+            Reply::Progress(members) => format!("Progress {}", members.count),
             reply => format_variant_name(reply),
         };
         trace::record_request(format_args!(
             "{source:?} -> Replica({index}): {request_name}: {reply_text}"
         ));
-        // A status only repeats votes that the history already holds, and no check reads a validation.
-        if !matches!(reply, Reply::Status(_) | Reply::Validation(_)) {
+        // No check reads a status or a job.
+        if !is_job && !matches!(reply, Reply::Status(_)) {
             (cluster.history).record(Event::Replica(Box::new(ReplicaExchange {
                 replica_index: index as u8,
                 round: cluster.get_last_round(),

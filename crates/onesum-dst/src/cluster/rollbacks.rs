@@ -14,6 +14,8 @@ pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
     has_forked_ledger: AtomicBool,
+    /// The rounds of which fewer than two replicas may hold a member's seeds.
+    lost_seed_rounds: Mutex<Vec<RangeInclusive<RoundNumber>>>,
     recorded: Notify,
 }
 
@@ -31,6 +33,10 @@ impl Rollbacks {
 
     pub async fn wait_for_rollback(&self) {
         self.recorded.notified().await;
+    }
+
+    pub fn record_lost_seeds(&self, rounds: RangeInclusive<RoundNumber>) {
+        self.lost_seed_rounds.lock().push(rounds);
     }
 
     pub fn record_fork(&self) {
@@ -61,12 +67,13 @@ impl Rollbacks {
     }
 
     /// Whether the ledger may be more recent than the stores, and so name checkpoints of `round`
-    /// that they have lost. Only such a round needs `onesum abort`.
+    /// that they have lost, or the replicas may have lost its seeds. Only such a round needs `onesum abort`.
     pub fn may_need_abort_command(&self, round: RoundNumber) -> bool {
         use StorageScope::{AllStores, Ledger, LedgerAndStores};
         let scopes = self.list_scopes(round);
         // The second of these restores can bring back a ledger from before the first.
         scopes.contains(&AllStores)
+            || (self.lost_seed_rounds.lock().iter()).any(|rounds| rounds.contains(&round))
             || scopes
                 .windows(2)
                 .any(|pair| pair == [LedgerAndStores, Ledger])

@@ -8,14 +8,14 @@ use std::time::Duration;
 use onesum_admin::{Admin, PlannedStore, StoragePlan};
 use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, RoundControl};
 use onesum_protocol::{
-    DeviceId, EpochChain, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey,
-    Trust,
+    DeviceId, Hashable, OWNER_THRESHOLD, RoundNumber, SigningKey, Trust, get_round_range,
 };
-use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
+use onesum_quorum::{LinkRequest, Quorum};
 use onesum_sim::EventLog;
 use onesum_sim::history::Clock;
 use onesum_state::Dependencies;
+use onesum_state::ledger::LedgerTrust;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
 use onesum_storage::{ClusterId, StoreId, StoreOptions, StoreSet, VolumeOpener};
 use parking_lot::Mutex;
@@ -37,10 +37,13 @@ const DIMENSION: u32 = 6;
 
 pub struct Cluster {
     pub plan: GroupPlan,
-    /// The trust file, which is at epoch 0.
+    /// The trust file, which has no link.
     pub trust_file: Arc<Trust>,
     latest_trust: Mutex<Arc<Trust>>,
-    owner_keys: [SigningKey; OWNER_THRESHOLD],
+    pub(super) ledger_trust: Mutex<LedgerTrust>,
+    genesis: LinkRequest,
+    first_round: Mutex<RoundNumber>,
+    pub owner_keys: [SigningKey; OWNER_THRESHOLD],
     pub enrolment_key: SigningKey,
     pub trainer_key: SigningKey,
     pub(super) receipt_key: SigningKey,
@@ -59,7 +62,7 @@ pub struct Cluster {
     pub stores: [MemoryBackend; STORE_HOST_COUNT],
     /// Held while an operator works on the stores, so that no other takes a disk for lost.
     pub store_maintenance: tokio::sync::Mutex<()>,
-    pub replicas: [ReplicaHost; REPLICA_COUNT],
+    pub replicas: Vec<ReplicaHost>,
     /// The listener of each aggregator that takes new requests.
     pub(super) listeners: Vec<Mutex<Option<Listener>>>,
     pub clock: Clock,
@@ -83,11 +86,13 @@ pub struct Cluster {
 impl Cluster {
     /// Creates empty storage and starts the replicas. No aggregator runs yet.
     pub fn new(plan: GroupPlan, history: EventLog) -> Self {
-        let TestReplicas { fixture, replicas } = TestReplicas::without_ratchet(|parameters| {
+        let enclave = TestReplicas::without_genesis(plan.count_replicas(), |parameters| {
             parameters.dimension = DIMENSION;
             parameters.max_clients = plan.max_clients;
             parameters.norm_bound = plan.norm_bound;
         });
+        let genesis = enclave.sign_genesis();
+        let TestReplicas { fixture, replicas } = enclave;
         let old_receipt_key = SigningKey::from_seed(&[1; 32]);
         let trust = Trust {
             receipt_keys: vec![
@@ -104,7 +109,10 @@ impl Cluster {
         Self {
             plan,
             trust_file: Arc::new(trust.clone()),
+            ledger_trust: Mutex::new(LedgerTrust::new(trust.clone())),
             latest_trust: Mutex::new(Arc::new(trust)),
+            genesis,
+            first_round: Mutex::new(RoundNumber::FIRST),
             owner_keys,
             enrolment_key: fixture.enrolment_key,
             trainer_key: fixture.trainer_key,
@@ -117,7 +125,9 @@ impl Cluster {
             ledger_fork: Mutex::default(),
             stores: std::array::from_fn(|index| MemoryBackend::new(format!("disk-{index}"))),
             store_maintenance: Default::default(),
-            replicas: std::array::from_fn(|index| ReplicaHost::new(index, replicas[index].clone())),
+            replicas: (replicas.into_iter().enumerate())
+                .map(|(index, replica)| ReplicaHost::new(index, replica))
+                .collect(),
             listeners: (0..plan.aggregator_count)
                 .map(|_| Mutex::default())
                 .collect(),
@@ -135,14 +145,14 @@ impl Cluster {
         }
     }
 
-    /// Returns the trust file at the latest epoch.
+    /// Returns the trust file with the latest chain that any ledger has held.
     pub fn get_trust(&self) -> Arc<Trust> {
         self.latest_trust.lock().clone()
     }
 
     /// The first round of the latest epoch.
     pub fn get_first_round(&self) -> RoundNumber {
-        self.get_trust().task.parameters().first_round
+        *self.first_round.lock()
     }
 
     /// Runs `onesum format` with the plan that `onesum init` wrote. The ledger and the first disks must be empty.
@@ -158,6 +168,7 @@ impl Cluster {
             round_seconds: self.plan.round_duration.as_secs() as u32,
             retained_rounds: DEFAULT_RETAINED_ROUNDS,
             stores: (0..self.plan.store_count).map(plan_store).collect(),
+            genesis: self.genesis.clone(),
         };
         let cluster_id = ClusterId::generate(&mut rand::rng());
         if let Err(error) = self.connect_local_admin().format(&plan, cluster_id).await {
@@ -166,30 +177,35 @@ impl Cluster {
         self.observe_open_round(&self.get_ledger()).await;
     }
 
-    /// Begins the next epoch, as `onesum recover` does. The authority's file holds `known_epochs`.
-    /// The aggregators relay the generation of the ratchet.
-    pub async fn recover(&self, known_epochs: &EpochChain, absent_replica: Option<u8>) {
+    /// Begins the next epoch, as `onesum recover` does. The aggregators then have the replicas sign it.
+    pub async fn recover(&self, absent_indexes: &[usize]) {
         trace::record_event("the operator recovers the task");
         let admin = self.connect_local_admin();
+        let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
+        let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
         let signing = admin.sign_recovery(
             self.owner_keys.each_ref(),
-            known_epochs,
             None,
-            absent_replica,
+            &inspection,
+            &absent_indexes,
         );
-        let trust = signing.await.expect("the owner keys are the trust file's");
-        for replica in &self.replicas {
-            replica.get_original().permit_epoch(&trust.task);
-        }
-        let map = admin.begin_recovery(None, &trust.task.to_chain()).await;
+        let request = signing.await.expect("the owner keys are the trust file's");
+        self.permit_link(&request);
+        let map = admin.begin_recovery(&request, &[]).await;
         for &id in map.expect("the memory ledger does not fail").stores.keys() {
             if let Err(error) = admin.adopt_store(id, None).await {
                 trace::record_violation(format!("the recovery lost a store: {error}"));
             }
         }
-        *self.latest_trust.lock() = Arc::new(trust);
+        *self.first_round.lock() = *get_round_range(request.to_proposal().recovery_count).start();
         self.timeline.lock().forget_rounds();
         self.observe_open_round(&self.get_ledger()).await;
+    }
+
+    /// Runs `onesum permit` on every replica's host.
+    pub fn permit_link(&self, request: &LinkRequest) {
+        let proposal_digest = request.to_proposal().digest();
+        (self.replicas.iter()).for_each(|replica| replica.permit_link(proposal_digest));
     }
 
     pub fn count_ledger_requests(&self) -> u64 {
@@ -213,7 +229,7 @@ impl Cluster {
     pub fn open_reader(&self, ledger: &MemoryLedger) -> LedgerReader<'_> {
         LedgerReader {
             ledger: ledger.clone(),
-            trust_file: &self.trust_file,
+            cluster: self,
         }
     }
 
@@ -239,7 +255,10 @@ impl Cluster {
     }
 
     fn connect_local_quorum(&self) -> Quorum {
-        let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
+        let links = self
+            .replicas
+            .iter()
+            .map(|replica| replica.get_original() as _);
         Quorum::with_links((*self.get_trust()).clone(), links)
     }
 
@@ -278,21 +297,21 @@ impl Cluster {
         self.observe_open_round(&self.get_ledger()).await;
     }
 
-    /// Starts to send the open round's members to the replicas. The aggregators send the last ones
-    /// only with their next probe, which every seed of the group would repeat.
-    pub async fn feed_replicas(&self, model: ModelDigest) {
-        let round = self.get_last_round();
-        let members = self.read_ledger().read_members(round).await;
-        (self.connect_local_quorum()).feed_entries(round, model, &members);
-    }
-
     /// Must follow every write to the ledger, so that the timeline has the exact time of each close.
     pub(super) async fn observe_open_round(&self, ledger: &MemoryLedger) {
-        if let Some(round) = self.open_reader(ledger).read_open_round().await
-            && self
-                .timeline
-                .lock()
-                .record_open_round(round, Instant::now())
+        let Some(head) = self.open_reader(ledger).read_head().await else {
+            return;
+        };
+        let (chain, mut latest) = (head.trust.task.to_chain(), self.latest_trust.lock());
+        if chain.rank() > latest.task.to_chain().rank() {
+            trace::add_count("links", 1);
+            *latest = Arc::clone(&head.trust);
+        }
+        let round = head.open_round();
+        if self
+            .timeline
+            .lock()
+            .record_open_round(round, Instant::now())
         {
             trace::record_event(format_args!("round {round} opens"));
             self.last_round.send_replace(round);

@@ -21,7 +21,7 @@ use self::rival::run_rival_proposer;
 use self::storage::{StorageSnapshot, restore_store};
 use crate::cluster::Cluster;
 use crate::network::{Host, HostFault, Rule, RuleGuard, sleep_randomly};
-use crate::operator::close_round;
+use crate::operator::{change_roster, close_round};
 use crate::plan::{Fault, FaultKind, Trigger};
 use crate::trace;
 
@@ -32,7 +32,7 @@ pub struct FaultInjector<'a> {
     cluster: &'a Arc<Cluster>,
     prefix_end: Instant,
     main_round: RoundNumber,
-    /// Held from a replica's loss of state until it has caught up: the fault model allows one at a time.
+    /// Held from a replica's loss of state until it has been repaired: the fault model allows one at a time.
     replica_state_lock: tokio::sync::Mutex<()>,
     permanent_rules: Mutex<Vec<RuleGuard>>,
 }
@@ -89,6 +89,10 @@ impl<'a> FaultInjector<'a> {
                 cluster.early_close_count.fetch_add(1, Ordering::Relaxed);
                 let _refused = close_round(cluster, cluster.get_last_round()).await;
             }
+            FaultKind::RosterChange => {
+                self.wait_for_start(fault).await;
+                change_roster(cluster).await;
+            }
             FaultKind::StoreRollback {
                 store_index,
                 snapshot,
@@ -104,14 +108,20 @@ impl<'a> FaultInjector<'a> {
             FaultKind::ReplicaRollback {
                 replica_index,
                 snapshot,
+                is_detected,
             } => {
                 let replica = &cluster.replicas[replica_index];
                 let take_snapshot = || replica.get_original().take_snapshot();
                 let snapshot = self
                     .snapshot_before_start(fault, snapshot, take_snapshot)
                     .await;
-                self.roll_back_replica(replica_index, &snapshot.unwrap_or_default(), duration)
-                    .await;
+                self.roll_back_replica(
+                    replica_index,
+                    &snapshot.unwrap_or_default(),
+                    is_detected,
+                    duration,
+                )
+                .await;
             }
             FaultKind::Reboot {
                 ref replica_indexes,
@@ -122,11 +132,11 @@ impl<'a> FaultInjector<'a> {
             }
             FaultKind::ReplicaClone {
                 replica_index,
-                is_empty,
+                disk,
                 keeps_original,
             } => {
                 self.wait_for_start(fault).await;
-                self.clone_replica(replica_index, is_empty, keeps_original, duration)
+                self.clone_replica(replica_index, disk, keeps_original, duration)
                     .await;
             }
             FaultKind::StorageRollback { restore, snapshot } => {
@@ -239,14 +249,18 @@ fn classify_fault(kind: &FaultKind) -> String {
         FaultKind::RivalProposer => "rival_proposer".into(),
         FaultKind::CrashLoop { .. } => "crash_loop aggregator".into(),
         FaultKind::OperatorClose => "operator_close".into(),
+        FaultKind::RosterChange => "roster_change".into(),
         FaultKind::StoreRollback { snapshot, .. } => format!("{} store", name_rollback(snapshot)),
+        FaultKind::ReplicaRollback {
+            is_detected: false, ..
+        } => "undetected rollback replica".into(),
         FaultKind::ReplicaRollback { snapshot, .. } => {
             format!("{} replica", name_rollback(snapshot))
         }
         FaultKind::Reboot {
             replica_indexes, ..
         } => format!("reboot of {} replicas", replica_indexes.len()),
-        FaultKind::ReplicaClone { .. } => "clone replica".into(),
+        FaultKind::ReplicaClone { disk, .. } => format!("clone replica from {disk:?}"),
         FaultKind::StorageRollback { restore, snapshot } => {
             format!("{} {}", name_rollback(snapshot), restore.scope)
         }

@@ -3,12 +3,14 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use onesum_enclave::message::{Role, Status};
 use onesum_quorum::testing::DiskSnapshot;
+use onesum_sim::history::Event;
 use tokio::time::sleep;
 
 use super::FaultInjector;
 use crate::network::{Host, HostFault, Rule};
-use crate::plan::ReplicaDisk;
+use crate::plan::{CloneDisk, ReplicaDisk};
 use crate::trace;
 
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,13 +20,23 @@ impl FaultInjector<'_> {
         &self,
         index: usize,
         snapshot: &DiskSnapshot,
+        is_detected: bool,
         downtime: Duration,
     ) {
         let _guard = self.replica_state_lock.lock().await;
         trace::record_event(format_args!("replica {index} loses its state"));
         self.cluster.replicas[index].roll_back(snapshot);
+        match is_detected {
+            true => self.cluster.replicas[index]
+                .get_original()
+                .restart_from_copy(),
+            false => self
+                .cluster
+                .history
+                .record(Event::RevertedReplica(index as u8)),
+        }
         self.crash_hosts(vec![Host::Replica(index)], downtime).await;
-        self.wait_for_catch_up(&[index]).await;
+        self.wait_for_repair(&[index]).await;
     }
 
     pub(super) async fn reboot_hosts(
@@ -46,16 +58,21 @@ impl FaultInjector<'_> {
     pub(super) async fn clone_replica(
         &self,
         index: usize,
-        is_empty: bool,
+        disk: CloneDisk,
         keeps_original: bool,
         duration: Duration,
     ) {
         let _guard = self.replica_state_lock.lock().await;
         trace::record_event(format_args!("replica {index} is cloned"));
-        self.cluster.replicas[index].start_clone(is_empty);
+        if disk == CloneDisk::BlockCopy {
+            self.cluster
+                .history
+                .record(Event::RevertedReplica(index as u8));
+        }
+        self.cluster.replicas[index].start_clone(disk);
         sleep(duration).await;
         self.cluster.replicas[index].remove_instance(keeps_original);
-        self.wait_for_catch_up(&[index]).await;
+        self.wait_for_repair(&[index]).await;
     }
 
     /// Restarts the replicas with `indexes` at once, without a state.
@@ -65,19 +82,34 @@ impl FaultInjector<'_> {
             match disk {
                 ReplicaDisk::SameHost => replica.roll_back(&DiskSnapshot::default()),
                 ReplicaDisk::NewHost => {
-                    replica.start_clone(true);
+                    replica.start_clone(CloneDisk::Empty);
                     replica.remove_instance(false);
                 }
             }
         }
-        // The operator's step for two hosts that are replaced at once.
-        if let (&[index, _], ReplicaDisk::NewHost) = (indexes, disk) {
-            (self.cluster.replicas[index].get_original()).declare_predecessor_stopped();
-        }
     }
 
+    /// Waits until the replicas with `indexes` are members that hold their peers' watermarks.
     pub async fn wait_for_catch_up(&self, indexes: &[usize]) {
-        while !(indexes.iter()).all(|&index| self.cluster.replicas[index].is_voter()) {
+        self.wait_for_voters(indexes, |_| true).await;
+    }
+
+    /// Like [`Self::wait_for_catch_up`], and until they have the seeds of every unfinished round.
+    pub async fn wait_for_repair(&self, indexes: &[usize]) {
+        self.wait_for_voters(indexes, |status| !status.needs_repair)
+            .await;
+    }
+
+    async fn wait_for_voters(&self, indexes: &[usize], is_ready: fn(&Status) -> bool) {
+        let is_voter = |&index: &usize| {
+            let status = self.cluster.replicas[index]
+                .get_original()
+                .read_status()
+                .status
+                .statement;
+            status.role == Role::Voter && is_ready(&status)
+        };
+        while !indexes.iter().all(is_voter) {
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }
     }

@@ -1,4 +1,4 @@
-//! A proposer that asks for votes against the pending round's release, and ignores every lock.
+//! A proposer that asks for votes against the pending round's release or outcome, and ignores every lock.
 //!
 //! Aggregators on one ledger propose equal values, so they never test a replica's memory of its
 //! votes. The rival never assembles a lock, so it can split ballots but cannot abort a round.
@@ -7,8 +7,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use onesum_enclave::message::{Ballot, Refusal, Reply, Request, Value, VoteRequest};
-use onesum_protocol::{Certificate, Document, REPLICA_COUNT};
+use onesum_enclave::message::{Reply, Request};
+use onesum_log::{self as log, Ballot, Command, LogState};
+use onesum_protocol::{AbortReason, Digest, Document, Hashable, Outcome, Round, Verdict, Vote};
+use rand::seq::IndexedRandom;
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::Cluster;
@@ -21,47 +23,93 @@ const NEW_BALLOT_SHARE: f64 = 0.05;
 
 /// Runs until the future is dropped.
 pub(super) async fn run_rival_proposer(cluster: &Arc<Cluster>) {
-    let mut request = VoteRequest::new(cluster.get_first_round(), Value::Release(None));
+    let (mut state_digest, mut ballot) = (Digest::default(), Ballot::default());
     loop {
         sleep_randomly(PROPOSAL_INTERVAL_MS).await;
-        for reply in call_replicas(cluster, &Request::CastVote(Box::new(request.clone()))).await {
-            if let Reply::Refused(Refusal::RoundFinished { next_round }) = reply {
-                request = VoteRequest::new(next_round, request.value);
-            }
+        let replica = cluster.replicas.choose(&mut rand::rng());
+        let Some(certified) = replica.and_then(|replica| replica.get_original().read_state())
+        else {
+            continue;
+        };
+        if certified.state.digest() != state_digest {
+            (state_digest, ballot) = (certified.state.digest(), Ballot::default());
         }
+        if let Some(command) = build_command(cluster, &certified.state).await {
+            let request = log::Request::CastVote {
+                state_digest,
+                ballot: ballot.clone(),
+                command,
+                lock: None,
+            };
+            collect_votes(cluster, request).await;
+        }
+        let request = log::Request::EndorseBallot {
+            state_digest,
+            previous: ballot.clone(),
+        };
         if rand::random_bool(NEW_BALLOT_SHARE)
-            && let Some(ballot) = open_next_ballot(cluster, &request.ballot).await
+            && let Some(endorsements) = collect_votes(cluster, request).await
         {
-            request.ballot = ballot;
+            let number = ballot.number + 1;
+            ballot = Ballot {
+                number,
+                endorsements,
+            };
         }
     }
 }
 
-async fn open_next_ballot(cluster: &Arc<Cluster>, ballot: &Ballot) -> Option<Ballot> {
-    let replies = call_replicas(cluster, &Request::EndorseBallot(ballot.clone())).await;
-    let votes = replies.into_iter().filter_map(|reply| match reply {
-        Reply::Vote(vote) => Some(vote),
-        _ => None,
-    });
-    let certificate = Certificate::assemble(ballot.to_successor(&cluster.get_trust().task), votes)?;
-    Some(Ballot(Some(certificate)))
+/// Returns a valid command that would abort the next round of `state`.
+async fn build_command(cluster: &Arc<Cluster>, state: &LogState) -> Option<Command> {
+    let (&task_id, task) = state.tasks.first_key_value()?;
+    let round = task.next_round;
+    let Some(release) = task.release else {
+        return Some(Command::Release {
+            task_id,
+            round,
+            release: None,
+        });
+    };
+    let verdict = Verdict::Aborted {
+        reason: AbortReason::StorageLost,
+        released: release.map(|release| release.members),
+    };
+    let described =
+        Round::from_trusted_descriptor(cluster.get_trust().task.clone(), task.descriptors[0]);
+    let (previous_digest, list_digest) = (task.last_outcome_digest, Digest::default());
+    let outcome = Outcome::new(
+        &described,
+        previous_digest,
+        Default::default(),
+        list_digest,
+        verdict,
+    );
+    Some(Command::Outcome {
+        outcome: Box::new(outcome),
+        seed_shares: collect_votes(cluster, log::Request::GetSeedShare { task_id, round }).await?,
+    })
 }
 
-/// Returns the replies that arrive.
-async fn call_replicas(cluster: &Arc<Cluster>, request: &Request) -> Vec<Reply> {
+/// Sends `request` to every replica, and returns a quorum's votes if that many arrive.
+async fn collect_votes(cluster: &Arc<Cluster>, request: log::Request) -> Option<Vec<Vote>> {
+    let frame = Request::Log(request).encode_call(cluster.trust_file.task.id().0);
     let call_replica = async |index: usize| {
-        let (source, frame, owner) = (
-            Host::RivalProposer,
-            request.encode_call(&cluster.get_trust().task),
-            cluster.clone(),
-        );
+        let (source, frame, owner) = (Host::RivalProposer, frame.clone(), cluster.clone());
         let effect = async move {
             let disconnected = CancellationToken::new();
             (owner.replicas[index].serve_call(&owner, source, &frame, &disconnected)).await
         };
         let result = (cluster.network).send_request(source, Host::Replica(index), effect);
-        Reply::from_bytes(&result.await.flatten().ok()?).ok()
+        match Reply::from_bytes(&result.await.flatten().ok()?).ok()? {
+            Reply::Log(log::Response(Ok(log::Reply::Vote(vote)))) => Some(vote),
+            _ => None,
+        }
     };
-    let replies = join_all((0..REPLICA_COUNT).map(call_replica)).await;
-    replies.into_iter().flatten().collect()
+    let replies = join_all((0..cluster.replicas.len()).map(call_replica)).await;
+    let votes = Vec::from_iter(replies.into_iter().flatten());
+    Some(
+        votes
+            .get(..cluster.plan.replica_set.quorum_size())?
+            .to_vec(),
+    )
 }

@@ -23,9 +23,7 @@ use crate::operator::{
     Backup, format_store, is_disk_reported, repair_stores, repeat_command,
     repeat_command_with_kill, run_command,
 };
-use crate::plan::{
-    Action, Restore, STORE_HOST_COUNT, Script, StorageScope, WrongDisk, ZONE_COUNT, list_replicas,
-};
+use crate::plan::{Action, Restore, STORE_HOST_COUNT, Script, StorageScope, WrongDisk, ZONE_COUNT};
 use crate::trace;
 
 /// The longest wait for the receipt after which a zone is lost. All phones may have finished.
@@ -50,7 +48,7 @@ impl FaultInjector<'_> {
             backup: Backup::new(),
             snapshot: Mutex::new(Some(StorageSnapshot::take(cluster))),
         };
-        let delay = Rule::Hosts(HostFault::DelayedRelease, list_replicas());
+        let delay = Rule::Hosts(HostFault::DelayedRelease, self.cluster.plan.list_replicas());
         let mut release_delay = script.delays_releases.then(|| self.start_rule(delay));
         let run_actions = async {
             for &action in &script.actions {
@@ -301,7 +299,11 @@ impl ScriptRunner<'_> {
         list_indexes(STORE_HOST_COUNT).for_each(|host| cluster.stores[host].clear());
         let hosts = (list_indexes(STORE_HOST_COUNT).map(Host::Store))
             .chain(list_indexes(cluster.plan.aggregator_count).map(Host::Aggregator))
-            .chain([Host::Replica(zone_index)]);
+            .chain(
+                list_indexes(cluster.replicas.len())
+                    .take(cluster.plan.replica_set.spare_count())
+                    .map(Host::Replica),
+            );
         self.injector.crash_hosts(hosts.collect(), downtime).await;
         let stores = map.stores.iter();
         let lost_stores = stores.filter(|(_, store)| store.zone == build_zone(zone_index));

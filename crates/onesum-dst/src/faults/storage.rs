@@ -89,13 +89,20 @@ impl FaultInjector<'_> {
                 self.wait_for_catch_up(indexes).await;
             }
         }
+        // A quorum holds each member's seeds, and a repair needs two of them and the storage.
+        if loss.lost_replica_sets.concat().len() + 2 > self.cluster.plan.replica_set.quorum_size() {
+            let rounds = self.list_affected_rounds(Some(&snapshot));
+            self.record_lost_rounds(list_rounds(&rounds));
+            self.cluster.rollbacks.record_lost_seeds(rounds);
+        }
         let partition = self.start_rule(loss.second_partition.clone());
         self.restore_storage(loss.restore, Some(snapshot), Duration::ZERO)
             .await;
         drop(outage);
         sleep(second_partition_duration).await;
         drop(partition);
-        (self.wait_for_catch_up(&loss.lost_replica_sets.concat())).await;
+        let lost_indexes = loss.lost_replica_sets.concat();
+        self.wait_for_catch_up(&lost_indexes).await;
     }
 
     /// Runs the aggregator `host` on a copy of `snapshot`, or on an empty ledger, for `duration`. No

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use onesum_protocol::REPLICA_COUNT;
 use tokio::time::sleep;
 
 use super::FaultInjector;
@@ -25,7 +24,10 @@ impl FaultInjector<'_> {
         ));
         sleep(DRAIN_DURATION).await;
         backup.update(cluster).await;
-        self.wipe_replicas(&Vec::from_iter(0..REPLICA_COUNT), ReplicaDisk::SameHost);
+        self.wipe_replicas(
+            &Vec::from_iter(0..cluster.replicas.len()),
+            ReplicaDisk::SameHost,
+        );
         let restore = Restore {
             scope: StorageScope::LedgerAndStores,
             stops_aggregators: true,

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use http::Request;
 use onesum_admin::{ActivationOptions, Admin, AdminError, RepairMode, StoreChange};
 use onesum_client::Transport;
-use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, Roster, RoundNumber};
 use onesum_storage::{StoreId, Volume, read_maps};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +22,7 @@ use crate::cluster::{Cluster, DirectTransport, find_store_host};
 use crate::network::{HostFault, Rule};
 use crate::trace;
 
+const NEW_MEASUREMENT: Digest = Digest([9; 32]);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Aborts each round whose checkpoints are lost. Restores the ledger, replaces a store's disk, installs a trust
@@ -74,6 +75,24 @@ pub async fn revoke_devices(cluster: &Arc<Cluster>, device_ids: &[DeviceId]) {
     })
     .await;
     cluster.revoked_devices.lock().extend(device_ids);
+}
+
+/// Returns once the ledger has the request of `onesum upgrade-enclave`, which the aggregators complete.
+pub async fn change_roster(cluster: &Arc<Cluster>) {
+    let add_measurement = |roster: &mut Roster| {
+        roster.measurements.retain(|&held| held != NEW_MEASUREMENT);
+        roster.measurements.push(NEW_MEASUREMENT);
+    };
+    repeat_command_with_kill(cluster, "upgrade-enclave", async |admin| {
+        let ledger = admin.verify_ledger().await?;
+        let signing = ledger.sign_roster_change(cluster.owner_keys.each_ref(), add_measurement);
+        if let Some(request) = signing.await? {
+            cluster.permit_link(&request);
+            ledger.begin_roster_change(&request).await?;
+        }
+        Ok(())
+    })
+    .await;
 }
 
 /// Closes `round` before its deadline if it is open.

@@ -1,12 +1,12 @@
-//! The faults that only `onesum recover` ends, and those that meet the generation of a ratchet.
+//! The faults that only `onesum recover` ends, and those that meet a genesis or recovery.
 
 use std::time::Duration;
 
 use rand::RngExt;
 
-use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT};
+use onesum_protocol::MIN_MEMBER_COUNT;
 
-use super::{Fault, Planner, ReplicaDisk, Trigger, choose_weighted, list_replicas};
+use super::{Fault, Planner, ReplicaDisk, Trigger, choose_weighted};
 use crate::network::draw_log_uniform;
 
 /// Ends epoch 0.
@@ -17,13 +17,13 @@ pub struct Disaster {
     pub submissions: Vec<Trigger>,
     /// The time from the halt to the recovery.
     pub operator_delay: Duration,
-    /// A replica that is down while the other three generate the new ratchet.
-    pub absent_replica: Option<u8>,
+    /// The replicas that are down while the others sign the recovery.
+    pub absent_indexes: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]
 pub enum DisasterKind {
-    /// Three or four replicas lose their state at once.
+    /// So many replicas lose their state at once that no quorum remains.
     QuorumLoss {
         start: Trigger,
         replica_indexes: Vec<usize>,
@@ -48,7 +48,7 @@ pub enum DisasterKind {
 /// The start of an epoch, which takes the place of the prefix.
 #[derive(Clone, Debug)]
 pub struct EpochStart {
-    /// They start while the replicas generate the ratchet.
+    /// They start while the replicas sign the genesis or recovery.
     pub faults: Vec<Fault>,
     /// The phones of the first round.
     pub phone_count: u32,
@@ -56,10 +56,20 @@ pub struct EpochStart {
 
 impl Planner {
     pub(super) fn draw_disaster(&mut self) -> Disaster {
+        let (replica_count, spare_count) = (
+            self.group.count_replicas(),
+            self.group.replica_set.spare_count(),
+        );
         let kind = match self.rng.random() {
             true => DisasterKind::QuorumLoss {
                 start: self.draw_trigger(0.5),
-                replica_indexes: self.shuffle_replicas()[self.choose(&[0, 1])..].to_vec(),
+                replica_indexes: self.shuffle_replicas()[..self.choose(&[
+                    spare_count + 1,
+                    replica_count - 1,
+                    replica_count,
+                    replica_count,
+                ])]
+                    .to_vec(),
                 disk: self.choose(&[ReplicaDisk::SameHost, ReplicaDisk::NewHost]),
             },
             false => DisasterKind::SnapshotRevert {
@@ -73,7 +83,7 @@ impl Planner {
                 start,
                 replica_indexes,
                 disk: ReplicaDisk::SameHost,
-            } if replica_indexes.len() == REPLICA_COUNT && self.rng.random_bool(0.7) => {
+            } if replica_indexes.len() == replica_count && self.rng.random_bool(0.7) => {
                 DisasterKind::TotalLoss {
                     start,
                     is_repeated: self.rng.random(),
@@ -85,8 +95,9 @@ impl Planner {
             kind,
             submissions: self.draw_list(3..8, |planner| planner.draw_trigger(0.2)),
             operator_delay: self.draw_round_share(0.0..3.0),
-            absent_replica: (self.rng.random_bool(0.3))
-                .then(|| self.rng.random_range(0..REPLICA_COUNT as u8)),
+            absent_indexes: self.shuffle_replicas()
+                [..choose_weighted(&mut self.rng, &[(0, 7), (1, 1), (spare_count, 2)])]
+                .to_vec(),
         }
     }
 
@@ -95,7 +106,7 @@ impl Planner {
             let kind = match planner.rng.random_range(0..3) {
                 0 => planner.draw_transient_fault(),
                 1 => planner.draw_crash(&planner.group.list_aggregators()),
-                _ => planner.draw_crash(&list_replicas()),
+                _ => planner.draw_crash(&planner.group.list_replicas()),
             };
             Fault {
                 kind,
@@ -122,12 +133,16 @@ mod tests {
     fn the_seeds_of_ci_have_both_variants_of_each_disaster() {
         let variants: BTreeSet<_> = (0..1_200)
             .filter_map(|seed| {
-                SeedPlan::draw(GroupPlan::draw(get_group_index(seed)), seed).disaster
+                let group = GroupPlan::draw(get_group_index(seed));
+                Some((
+                    SeedPlan::draw(group, seed).disaster?,
+                    group.count_replicas(),
+                ))
             })
-            .map(|disaster| match disaster.kind {
+            .map(|(disaster, replica_count)| match disaster.kind {
                 DisasterKind::QuorumLoss {
                     replica_indexes, ..
-                } => ("quorum loss", replica_indexes.len() == REPLICA_COUNT),
+                } => ("quorum loss", replica_indexes.len() == replica_count),
                 DisasterKind::SnapshotRevert { reboots_hosts, .. } => ("revert", reboots_hosts),
                 DisasterKind::TotalLoss { is_repeated, .. } => ("total loss", is_repeated),
             })

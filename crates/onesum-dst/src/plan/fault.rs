@@ -23,7 +23,9 @@ pub enum FaultKind {
         uptime: Duration,
     },
     OperatorClose,
-    /// A proposer asks for votes against the pending round's release, in ever later ballots.
+    /// The owners add a measurement to the roster.
+    RosterChange,
+    /// A proposer asks for votes against the pending round's release or outcome, in ever later ballots.
     RivalProposer,
     StoreRollback {
         store_index: usize,
@@ -32,6 +34,8 @@ pub enum FaultKind {
     ReplicaRollback {
         replica_index: usize,
         snapshot: Option<Trigger>,
+        /// Whether its host notices the old state, so that the replica gets a new ballot key.
+        is_detected: bool,
     },
     /// The replicas' hosts lose their memory, as do `other_hosts`. No disk is reverted.
     Reboot {
@@ -41,8 +45,7 @@ pub enum FaultKind {
     /// A second instance runs beside the replica. Then one of the two is removed.
     ReplicaClone {
         replica_index: usize,
-        /// Whether it starts on a new, empty host, and not from a copy of the replica's.
-        is_empty: bool,
+        disk: CloneDisk,
         keeps_original: bool,
     },
     /// The storage is down for the fault's duration, which can be zero.
@@ -74,6 +77,16 @@ pub struct SiteLoss {
     pub restore: Restore,
     /// The rule after the restore, for the fault's duration. It can hide the remaining watermarks.
     pub second_partition: Rule,
+}
+
+/// What a second instance of a replica starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloneDisk {
+    Empty,
+    /// The instance notices the copy, and gets a new ballot key.
+    FileCopy,
+    /// The two instances share one ballot key.
+    BlockCopy,
 }
 
 /// Where a lost replica starts again, without a state.

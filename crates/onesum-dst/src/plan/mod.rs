@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
-use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{MIN_MEMBER_COUNT, ReplicaSet, RoundNumber};
 use onesum_sim::derive_rng;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -22,7 +22,7 @@ use rand::seq::IndexedRandom;
 
 pub use self::actions::{Action, Script, WrongDisk};
 pub use self::disaster::{Disaster, DisasterKind, EpochStart};
-pub use self::fault::{Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
+pub use self::fault::{CloneDisk, Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
 pub use self::overload::OVERLOAD_START;
 pub use self::phones::{PhonePlan, SecondUpload};
 use crate::network::{Host, draw_log_uniform};
@@ -35,6 +35,10 @@ pub const STORE_HOST_COUNT: usize = (2 + actions::MAX_ACTION_COUNT) * ZONE_COUNT
 /// groups would change the plans of the seeds that find the mutations.
 const FIRST_OPERATOR_GROUP: u64 = 24;
 const GROUP_SIZE: u64 = 50;
+/// One in this many groups has six replicas.
+const SIX_REPLICA_INTERVAL: u64 = 4;
+/// The share of seeds in which the owners change the roster.
+const ROSTER_CHANGE_SHARE: f64 = 0.15;
 const PHONES_PER_SEED: Range<usize> = 16..32;
 const BURSTS_PER_SEED: Range<usize> = 1..3;
 
@@ -45,6 +49,7 @@ const LAST_EXTENSION_START: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug)]
 pub struct GroupPlan {
     pub aggregator_count: usize,
+    pub replica_set: ReplicaSet,
     pub round_duration: Duration,
     pub commit_interval: Duration,
     pub max_clients: u32,
@@ -142,10 +147,6 @@ pub fn list_store_hosts() -> Vec<Host> {
     (0..STORE_HOST_COUNT).map(Host::Store).collect()
 }
 
-pub fn list_replicas() -> Vec<Host> {
-    (0..REPLICA_COUNT).map(Host::Replica).collect()
-}
-
 impl GroupPlan {
     pub fn draw(group_index: u64) -> Self {
         let rng = &mut derive_rng(group_index, "group plan", &[]);
@@ -174,6 +175,10 @@ impl GroupPlan {
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
             store_count: ZONE_COUNT * (1 + usize::from(has_operator_scripts && rng.random())),
             has_operator_scripts,
+            replica_set: match group_index % SIX_REPLICA_INTERVAL {
+                1 => ReplicaSet::FourOfSix,
+                _ => ReplicaSet::ThreeOfFour,
+            },
         }
     }
 
@@ -196,6 +201,7 @@ impl GroupPlan {
             norm_bound: None,
             store_count: ZONE_COUNT,
             has_operator_scripts: false,
+            replica_set: ReplicaSet::ThreeOfFour,
         }
     }
 
@@ -217,6 +223,14 @@ impl GroupPlan {
 
     pub fn list_stores(&self) -> Vec<Host> {
         (0..self.store_count).map(Host::Store).collect()
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.replica_set.replica_count().into()
+    }
+
+    pub fn list_replicas(&self) -> Vec<Host> {
+        (0..self.count_replicas()).map(Host::Replica).collect()
     }
 
     pub fn list_aggregators(&self) -> Vec<Host> {
@@ -265,7 +279,13 @@ impl SeedPlan {
             (Profile::LostChanges, 8 * script_weight),
         ];
         let profile = choose_weighted(&mut rng, &profiles);
-        let mut planner = Planner { group, rng };
+        let hostile_index =
+            derive_rng(seed, "hostile replica", &[]).random_range(0..group.count_replicas());
+        let mut planner = Planner {
+            group,
+            hostile_index,
+            rng,
+        };
         let mut faults = planner.draw_faults(profile);
         let keeps_results = !faults.iter().any(|fault| fault.kind.restores_stores());
         let mut phones = planner.draw_list(PHONES_PER_SEED, |planner| {
@@ -276,8 +296,10 @@ impl SeedPlan {
                 .draw_list(BURSTS_PER_SEED, Planner::draw_burst)
                 .concat(),
         );
-        // The fault model allows one such replica.
-        faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
+        faults.extend(planner.draw_list(0..3, Planner::draw_lie));
+        if planner.rng.random_bool(ROSTER_CHANGE_SHARE) {
+            faults.push(planner.schedule_fault(FaultKind::RosterChange));
+        }
         let mut assignments = planner.draw_list(0..5, |planner| {
             (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
         });
@@ -325,6 +347,8 @@ impl SeedPlan {
 
 struct Planner {
     group: GroupPlan,
+    /// The one replica that may lie, or keep its ballot key when it is cloned or reverted.
+    hostile_index: usize,
     rng: Xoshiro256PlusPlus,
 }
 

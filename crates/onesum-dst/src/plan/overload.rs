@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use onesum_protocol::REPLICA_COUNT;
 use rand::RngExt;
 
-use super::{Fault, FaultKind, PhonePlan, Planner, Trigger, list_replicas};
+use super::{Fault, FaultKind, PhonePlan, Planner, Trigger};
 use crate::network::{Host, Rule};
 use crate::processor::Work;
 
@@ -22,9 +21,11 @@ impl Planner {
     pub(super) fn draw_slowdown(&mut self) -> Fault {
         let (hosts, cost) = match self.rng.random() {
             true => (vec![Host::Aggregator(0)], Work::Upload.get_cost()),
+            // A quorum checks each upload. Slow replicas take half of `CAPACITY`.
             false => (
-                list_replicas(),
-                Work::Query.get_cost() / REPLICA_COUNT as u32,
+                self.group.list_replicas(),
+                Work::UploadCheck.get_cost() * self.group.replica_set.quorum_size() as u32
+                    / (2 * self.group.count_replicas() as u32),
             ),
         };
         let slowdown = (cost * CAPACITY).as_secs_f64().recip() as u32;

@@ -48,6 +48,7 @@ impl Planner {
             (Behavior::SendsDuplicate, 2),
             (Behavior::BreaksConnection, 1),
             (Behavior::DropsOutDuringUpload, 1),
+            (Behavior::DamagedEnvelope, 1),
         ];
         let behavior = choose_weighted(&mut self.rng, &behaviors);
         PhonePlan {
@@ -68,6 +69,7 @@ impl Planner {
                 (Behavior::WrongModel, 1),
                 (Behavior::RacesInvalidUpload, 3),
                 (Behavior::RacesWrongModel, 1),
+                (Behavior::DamagedEnvelope, 2),
                 (Behavior::SendsDuplicate, 2),
             ];
             let behavior = choose_weighted(&mut planner.rng, &behaviors);
@@ -101,13 +103,14 @@ impl Planner {
         }
     }
 
-    /// Only a wrong commitment or hash passes the proof's check and makes a batch fail, so those are the most frequent.
+    /// The defects that only the replicas find, and that so reach a batch, are the most frequent.
     fn draw_invalid_behavior(&mut self) -> Behavior {
         let behaviors = [
             (Behavior::WrongKey, 1),
             (Behavior::FlippedBit, 1),
             (Behavior::WrongCommitment, 2),
-            (Behavior::WrongHash, 2),
+            (Behavior::WrongOpening, 2),
+            (Behavior::WrongSeedShare, 3),
             (Behavior::OversizedNoise, 1),
             (Behavior::OversizedNorm, 1),
         ];

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use onesum_protocol::REPLICA_COUNT;
+use onesum_quorum::testing::ReplicaFault;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 use super::{
-    Fault, FaultKind, Planner, Profile, ReplicaDisk, Restore, SiteLoss, StorageScope, Trigger,
-    choose_weighted, list_replicas,
+    CloneDisk, Fault, FaultKind, Planner, Profile, ReplicaDisk, Restore, SiteLoss, StorageScope,
+    Trigger, choose_weighted,
 };
 use crate::network::{Host, HostFault, LinkFault, Rule, draw_log_uniform};
 
@@ -43,7 +43,7 @@ impl Planner {
         faults
     }
 
-    fn schedule_fault(&mut self, kind: FaultKind) -> Fault {
+    pub(super) fn schedule_fault(&mut self, kind: FaultKind) -> Fault {
         Fault {
             kind,
             start: self.draw_trigger(0.4),
@@ -51,17 +51,22 @@ impl Planner {
         }
     }
 
-    /// Takes away, for good, some of what the deployment can spare: one replica, one store, and all
-    /// aggregators but one.
+    /// Takes away, for good, some of what the deployment can spare: one replica of four or two of six,
+    /// one store, and all aggregators but one.
     fn draw_permanent_failures(&mut self) -> Vec<Fault> {
         use HostFault::{Crash, FullDisk, Pause};
-        let [lost_index, moved_index, ..] = self.shuffle_replicas();
+        let order = self.shuffle_replicas();
+        let (moved_index, lost_indexes) =
+            (order[0], &order[1..=self.group.replica_set.spare_count()]);
         let store = self.choose(&self.group.list_stores());
         let mut rules = Vec::new();
         let loses_replica = self.rng.random_bool(0.7);
         if loses_replica {
             let fault = self.choose(&[Crash, Pause, FullDisk]);
-            rules.push(Rule::Hosts(fault, vec![Host::Replica(lost_index)]));
+            rules.push(Rule::Hosts(
+                fault,
+                lost_indexes.iter().copied().map(Host::Replica).collect(),
+            ));
         }
         if self.rng.random_bool(0.4) {
             let fault = self.choose(&[Crash, Pause, FullDisk]);
@@ -72,19 +77,20 @@ impl Planner {
             rules.push(Rule::Hosts(self.choose(&[Crash, Pause]), hosts));
         }
         if rules.is_empty() || self.rng.random_bool(0.2) {
-            let hosts = self.draw_subset(&[self.group.list_stores(), list_replicas()].concat());
+            let hosts =
+                self.draw_subset(&[self.group.list_stores(), self.group.list_replicas()].concat());
             let latency = draw_log_uniform(&mut self.rng, 10.0..200.0);
             rules.push(Rule::SlowDisks(latency, hosts));
         }
         let mut faults: Vec<_> = (rules.into_iter())
             .map(|rule| self.schedule_fault(FaultKind::PermanentRule(rule)))
             .collect();
-        // The operator tries to move a second replica, which cannot work, and returns to the original.
+        // The operator tries to move one more replica, which cannot work, and returns to the original.
         if loses_replica && self.rng.random_bool(0.4) {
             faults.push(Fault {
                 kind: FaultKind::ReplicaClone {
                     replica_index: moved_index,
-                    is_empty: true,
+                    disk: CloneDisk::Empty,
                     keeps_original: true,
                 },
                 start: faults[0].start.add_delay(Duration::from_secs(1)),
@@ -100,8 +106,10 @@ impl Planner {
         let mut faults = self.draw_list(1..4, |planner| {
             let kind = match planner.rng.random_range(0..10) {
                 // Only then can no replica recover its votes from a peer's memory.
-                0..2 => FaultKind::Rule(Rule::Hosts(HostFault::Crash, list_replicas())),
-                2..4 => planner.draw_crash(&list_replicas()),
+                0..2 => {
+                    FaultKind::Rule(Rule::Hosts(HostFault::Crash, planner.group.list_replicas()))
+                }
+                2..4 => planner.draw_crash(&planner.group.list_replicas()),
                 _ => planner.draw_replica_fault(),
             };
             Fault {
@@ -110,7 +118,7 @@ impl Planner {
                 duration: draw_log_uniform(&mut planner.rng, 100.0..5_000.0),
             }
         });
-        let delay = Rule::Hosts(HostFault::DelayedOutcome, list_replicas());
+        let delay = Rule::Hosts(HostFault::DelayedOutcome, self.group.list_replicas());
         for kind in [FaultKind::Rule(delay), FaultKind::RivalProposer] {
             faults.push(Fault {
                 kind,
@@ -124,14 +132,34 @@ impl Planner {
     fn draw_site_loss(&mut self) -> Fault {
         let order = self.shuffle_replicas();
         // The replicas that miss the watermarks are last in `order`, and those that are lost are first.
-        let holder_count = choose_weighted(&mut self.rng, &[(1, 1), (2, 4), (3, 4), (4, 1)]);
-        let lost_replica_sets = match self.rng.random_range(0..8) {
-            0 => Vec::new(),
-            1..3 => vec![order[..1].to_vec()],
-            3..6 => vec![order[..2].to_vec()],
-            _ => Vec::from(order.map(|index| vec![index])),
+        let (quorum_size, spare_count) = (
+            self.group.replica_set.quorum_size(),
+            self.group.replica_set.spare_count(),
+        );
+        let holder_counts = [
+            (1, 1),
+            (quorum_size - 1, 4),
+            (quorum_size, 4),
+            (order.len(), 1),
+        ];
+        let holder_count = choose_weighted(&mut self.rng, &holder_counts);
+        let lost_count = match self.rng.random_range(0..8) {
+            0 => 0,
+            1..3 => spare_count,
+            3..6 => quorum_size - 1,
+            _ => order.len(),
         };
-        let hidden = self.choose(&[&[][..], &order[..1], &order[..2], &order[2..3]]);
+        // More at once would halt the log, which is a disaster.
+        let lost_replica_sets = order[..lost_count]
+            .chunks(spare_count)
+            .map(<[_]>::to_vec)
+            .collect();
+        let hidden = self.choose(&[
+            &[][..],
+            &order[..spare_count],
+            &order[..quorum_size - 1],
+            &order[quorum_size - 1..quorum_size],
+        ]);
         let scope = self.choose(&[StorageScope::Ledger, StorageScope::LedgerAndStores]);
         let loss = SiteLoss {
             first_partition: (
@@ -201,8 +229,8 @@ impl Planner {
         }
     }
 
-    pub(super) fn shuffle_replicas(&mut self) -> [usize; REPLICA_COUNT] {
-        let mut indexes = std::array::from_fn(|index| index);
+    pub(super) fn shuffle_replicas(&mut self) -> Vec<usize> {
+        let mut indexes = Vec::from_iter(0..self.group.count_replicas());
         indexes.shuffle(&mut self.rng);
         indexes
     }
@@ -274,7 +302,7 @@ impl Planner {
 
     /// Half of the reboots are a loss of power on every machine.
     pub(super) fn draw_reboot(&mut self) -> Fault {
-        let indexes = Vec::from_iter(0..REPLICA_COUNT);
+        let indexes = Vec::from_iter(0..self.group.count_replicas());
         let kind = match self.rng.random() {
             true => FaultKind::Reboot {
                 replica_indexes: indexes,
@@ -286,7 +314,7 @@ impl Planner {
                 .concat(),
             },
             false => FaultKind::Reboot {
-                replica_indexes: self.shuffle_replicas()[self.rng.random_range(0..REPLICA_COUNT)..]
+                replica_indexes: self.shuffle_replicas()[self.rng.random_range(0..indexes.len())..]
                     .to_vec(),
                 other_hosts: Vec::new(),
             },
@@ -294,12 +322,15 @@ impl Planner {
         self.schedule_fault(kind)
     }
 
-    pub(super) fn draw_validation_fault(&mut self) -> Fault {
-        let replica = self.choose(&list_replicas());
+    pub(super) fn draw_lie(&mut self) -> Fault {
+        let (replica, lie) = (
+            Host::Replica(self.hostile_index),
+            self.choose(&ReplicaFault::ALL),
+        );
         Fault {
-            kind: FaultKind::Rule(Rule::Hosts(HostFault::CorruptValidation, vec![replica])),
+            kind: FaultKind::Rule(Rule::Hosts(HostFault::Lie(lie), vec![replica])),
             start: Trigger::AfterPrefix(self.draw_round_share(0.0..0.3)),
-            duration: self.draw_round_share(0.3..1.0),
+            duration: self.draw_round_share(0.3..1.5),
         }
     }
 
@@ -316,7 +347,7 @@ impl Planner {
         let dependencies = [
             vec![Host::Ledger],
             self.group.list_stores(),
-            list_replicas(),
+            self.group.list_replicas(),
         ];
         let role = dependencies[choose_weighted(&mut self.rng, &[(0, 3), (1, 2), (2, 3)])].clone();
         let (some_aggregators, some_of_role) =
@@ -375,15 +406,23 @@ impl Planner {
     }
 
     fn draw_replica_fault(&mut self) -> FaultKind {
-        let replica_index = self.rng.random_range(0..REPLICA_COUNT);
+        let is_detected = self.rng.random_bool(0.6);
+        let replica_index = match is_detected {
+            true => self.rng.random_range(0..self.group.count_replicas()),
+            false => self.hostile_index,
+        };
         match self.rng.random_bool(0.6) {
             true => FaultKind::ReplicaRollback {
                 replica_index,
-                snapshot: self.draw_snapshot(0.5),
+                snapshot: self.draw_snapshot(if is_detected { 0.7 } else { 0.0 }),
+                is_detected,
             },
             false => FaultKind::ReplicaClone {
                 replica_index,
-                is_empty: self.rng.random(),
+                disk: match is_detected {
+                    true => self.choose(&[CloneDisk::Empty, CloneDisk::FileCopy]),
+                    false => CloneDisk::BlockCopy,
+                },
                 keeps_original: self.rng.random(),
             },
         }

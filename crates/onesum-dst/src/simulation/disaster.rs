@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use onesum_client::Wait;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{EpochChain, Hashable, Receipt};
+use onesum_protocol::{Hashable, Receipt};
 use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -55,16 +55,10 @@ impl Simulation {
             Err(error) => return trace::record_violation(error),
         };
         self.release_delay.lock().take();
-        let absence = (disaster.absent_replica).map(|index| {
-            injector.start_rule(Rule::Hosts(
-                HostFault::Crash,
-                vec![Host::Replica(index.into())],
-            ))
-        });
+        let absent_hosts = disaster.absent_indexes.iter().copied().map(Host::Replica);
+        let absence = injector.start_rule(Rule::Hosts(HostFault::Crash, absent_hosts.collect()));
         let last_round = cluster.get_last_round();
-        cluster
-            .recover(&EpochChain::default(), disaster.absent_replica)
-            .await;
+        cluster.recover(&disaster.absent_indexes).await;
         if cluster.get_first_round() <= last_round {
             return trace::record_violation(format!(
                 "P6: the recovery uses round {last_round} again"
@@ -89,8 +83,7 @@ impl Simulation {
             drop(absence);
             let indexes: Vec<_> = (0..cluster.replicas.len()).collect();
             let step = "every replica to join the epoch";
-            let result =
-                apply_timeout(step, RECOVERY_TIMEOUT, injector.wait_for_catch_up(&indexes));
+            let result = apply_timeout(step, RECOVERY_TIMEOUT, injector.wait_for_repair(&indexes));
             result.await.unwrap_or_else(trace::record_violation);
         };
         next_epoch.run_last_epoch(plan, after_start).await;
@@ -110,7 +103,7 @@ impl Simulation {
                     .await;
                 if is_repeated {
                     trace::add_count("repeated recoveries", 1);
-                    self.cluster.recover(&EpochChain::default(), None).await;
+                    self.cluster.recover(&[]).await;
                     let (device, round) = (
                         LongLivedDevice::new(&self.cluster),
                         self.cluster.get_first_round(),

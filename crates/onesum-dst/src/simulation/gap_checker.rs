@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onesum_enclave::message::{Reply, Request, Subject};
+use onesum_enclave::message::{Reply, Request};
+use onesum_log::{self as log, Command};
 use onesum_protocol::{Certificate, Digest, Document, Hashable, Outcome, RoundNumber};
 use onesum_sim::history::{DocumentKind, Event, Timestamp};
 
@@ -21,10 +22,17 @@ pub(super) struct Revert {
     pub reboots_hosts: bool,
 }
 
+/// One of a round's two decisions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Release,
+    Outcome,
+}
+
 pub(super) struct GapChecker {
     revert: Option<Revert>,
     served_outcomes: BTreeMap<RoundNumber, BTreeSet<Digest>>,
-    /// For each decided value, when a replica first gave out its key or signed it.
+    /// For each decided value, when a replica first signed the state that has it.
     decisions: BTreeMap<(RoundNumber, Subject), BTreeMap<Digest, Timestamp>>,
     failures: Vec<String>,
 }
@@ -51,14 +59,29 @@ impl GapChecker {
                 }
             }
             Event::Replica(exchange) => {
-                if let (Request::ReleaseKey(confirmation), Reply::Key(_))
-                | (Request::SignOutcome(confirmation), Reply::Vote(_)) =
-                    (&exchange.request, &exchange.reply)
-                {
-                    let (round, value) = (confirmation.proposal.round, confirmation.proposal.value);
-                    let values = self.decisions.entry((round, value.subject())).or_default();
-                    values.entry(value.digest()).or_insert(exchange.end);
-                }
+                let (
+                    Request::Log(log::Request::SignState(confirmation)),
+                    Reply::Log(log::Response(Ok(_))),
+                ) = (&exchange.request, &exchange.reply)
+                else {
+                    return;
+                };
+                let (key, digest) = match &confirmation.proposal.command {
+                    Command::Release {
+                        round,
+                        release: Some(release),
+                        ..
+                    } => ((*round, Subject::Release), release.digest()),
+                    Command::Outcome { outcome, .. } => {
+                        ((outcome.round(), Subject::Outcome), outcome.digest())
+                    }
+                    _ => return,
+                };
+                self.decisions
+                    .entry(key)
+                    .or_default()
+                    .entry(digest)
+                    .or_insert(exchange.end);
             }
             Event::RecoveryFailure(detail) => self.failures.push(detail),
             _ => {}

@@ -32,7 +32,7 @@ impl Simulation {
     pub async fn run_large_round(&self) {
         let (cluster, phone_count) = (&self.cluster, self.cluster.plan.max_clients);
         let client = create_client(cluster, PhonePlan::RELIABLE, None);
-        let _waits_for_the_ratchet = client.fetch_open_round().await;
+        let _waits_for_the_genesis = client.fetch_open_round().await;
         let (round, start) = (cluster.get_last_round(), Instant::now());
         let first_request_count = cluster.count_ledger_requests();
         let interval = cluster.plan.round_duration.mul_f64(ARRIVAL_ROUND_SHARE) / phone_count;

@@ -27,7 +27,7 @@ use crate::network::{Host, HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
 use crate::operator::{close_round, run_operator};
 use crate::phones::Phones;
-use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, Trigger, list_replicas};
+use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, Trigger};
 use crate::trace;
 use crate::trainer::Trainer;
 
@@ -75,7 +75,7 @@ impl Simulation {
         }
         let simulation = Self::new(cluster, Arc::new(events.into()));
         if plan.has_prefix {
-            let delay = Rule::Hosts(HostFault::DelayedRelease, list_replicas());
+            let delay = Rule::Hosts(HostFault::DelayedRelease, plan.list_replicas());
             *simulation.release_delay.lock() = Some(simulation.cluster.network.add_rule(delay));
             let result = apply_timeout("the prefix", RECOVERY_TIMEOUT, simulation.run_prefix());
             if let Err(error) = result.await {

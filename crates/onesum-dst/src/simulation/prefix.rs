@@ -22,7 +22,7 @@ const FEED_DELAY: Duration = Duration::from_millis(300);
 impl Simulation {
     pub(super) async fn run_prefix(&self) {
         let plan = self.cluster.plan;
-        // This waits for the generation of the ratchet.
+        // This waits for the genesis.
         let _ = create_client(&self.cluster, PhonePlan::RELIABLE, None)
             .fetch_open_round()
             .await;
@@ -38,9 +38,9 @@ impl Simulation {
         self.fill_round(plan.initial_member_count).await;
     }
 
-    /// Requires the replicas to generate a ratchet under faults, and phones to join its first round.
+    /// Requires the replicas to sign a genesis or recovery under faults, and phones to join its first round.
     pub(super) async fn start_epoch(&self, start: &EpochStart) -> Result<(), LivenessError> {
-        trace::add_count("ratchets generated under faults", 1);
+        trace::add_count("epochs begun under faults", 1);
         let injector = FaultInjector::new(&self.cluster);
         let faults = join_all(start.faults.iter().map(|fault| injector.run_fault(fault)));
         let phones = async {
@@ -58,8 +58,6 @@ impl Simulation {
         sleep(ANNOUNCEMENT_DELAY).await;
         self.run_phones(phone_count).await;
         if phone_count > 0 {
-            let model = self.trainer.get_last_model();
-            self.cluster.feed_replicas(model).await;
             sleep(FEED_DELAY).await;
         }
         round

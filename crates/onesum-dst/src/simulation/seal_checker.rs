@@ -1,34 +1,58 @@
-//! Checks that an aggregator proposes a release only once a quorum holds its final watermark. No I/O.
+//! Checks that an aggregator proposes a release only once a quorum of one epoch's members holds its
+//! final watermark. No I/O.
 //!
 //! A lost receipt would show the same defect, but only if a restore also evades every probe.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use onesum_enclave::message::{Reply, Request, Value};
-use onesum_protocol::{MemberSet, QUORUM_SIZE, RoundNumber};
+use onesum_enclave::message::{EpochId, Reply, Request};
+use onesum_log::{self as log, Command};
+use onesum_protocol::{MemberSet, RoundNumber};
 use onesum_sim::history::ReplicaExchange;
 
-#[derive(Default)]
 pub(super) struct SealChecker {
-    /// Each final watermark that a replica has confirmed, with the replica's index.
-    seals: BTreeMap<RoundNumber, Vec<(MemberSet, u8)>>,
+    quorum_size: usize,
+    /// The indexes of the replicas that have confirmed each final watermark, in each epoch.
+    seals: BTreeMap<RoundNumber, HashMap<(MemberSet, EpochId), BTreeSet<u8>>>,
     unsealed_rounds: BTreeSet<RoundNumber>,
 }
 
 impl SealChecker {
+    pub fn new(quorum_size: usize) -> Self {
+        Self {
+            quorum_size,
+            seals: BTreeMap::new(),
+            unsealed_rounds: BTreeSet::new(),
+        }
+    }
+
     /// Takes the exchanges in the order of their ends.
     pub fn add_exchange(&mut self, exchange: &ReplicaExchange) {
         match (&exchange.request, &exchange.reply) {
-            (_, Reply::Watermark(Some(held))) if held.statement.exclusion.is_final() => {
+            (Request::SwapWatermark { epoch, .. }, Reply::Watermark(Some(held)))
+                if held.statement.exclusion.is_final() =>
+            {
                 let seals = self.seals.entry(held.statement.round).or_default();
-                seals.push((held.statement.members, exchange.replica_index));
+                let holders = seals.entry((held.statement.members, *epoch)).or_default();
+                holders.insert(exchange.replica_index);
             }
-            (Request::CastVote(request), _) => {
-                // A proposer that adopts a lock relies on the seal of the first.
-                if let (Value::Release(Some(release)), None) = (request.value, &request.lock)
-                    && self.count_holders(request.round, release.members) < QUORUM_SIZE
+            // A proposer that adopts a lock relies on the seal of the first.
+            (
+                Request::Log(log::Request::CastVote {
+                    command,
+                    lock: None,
+                    ..
+                }),
+                _,
+            ) => {
+                if let &Command::Release {
+                    round,
+                    release: Some(release),
+                    ..
+                } = command
+                    && !self.is_sealed(round, release.members)
                 {
-                    self.unsealed_rounds.insert(request.round);
+                    self.unsealed_rounds.insert(round);
                 }
             }
             _ => {}
@@ -43,9 +67,8 @@ impl SealChecker {
         })
     }
 
-    fn count_holders(&self, round: RoundNumber, members: MemberSet) -> usize {
-        let seals = self.seals.get(&round).into_iter().flatten();
-        let holders = seals.filter_map(|&(sealed, index)| (sealed == members).then_some(index));
-        holders.collect::<BTreeSet<_>>().len()
+    fn is_sealed(&self, round: RoundNumber, members: MemberSet) -> bool {
+        let mut seals = self.seals.get(&round).into_iter().flatten();
+        seals.any(|(&(sealed, _), holders)| sealed == members && holders.len() >= self.quorum_size)
     }
 }

@@ -44,7 +44,10 @@ impl Simulation {
             ..self.scenario.clone()
         };
         let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &scenario);
-        let (mut outcomes, mut seals) = (BTreeMap::new(), SealChecker::default());
+        let (mut outcomes, mut seals) = (
+            BTreeMap::new(),
+            SealChecker::new(self.cluster.plan.replica_set.quorum_size()),
+        );
         while let Ok(event) = self.events.lock().try_recv() {
             // The checker reports a certificate that is invalid, or that differs from another.
             if let Event::Document(document) = &event
