@@ -86,9 +86,15 @@ impl Degree {
             [const { OnceBox::new() }; MAX_PRIME_COUNT];
         match self {
             Self::N4096 | Self::N8192 | Self::N16384 => Twiddles::get(prime),
-            Self::N32768 => TABLES[prime.index]
-                .get_or_init(|| Box::new(Twiddles::compute(prime, self as usize))),
+            Self::N32768 => {
+                TABLES[prime.index].get_or_init(|| Box::new(self.compute_twiddles(prime)))
+            }
         }
+    }
+
+    /// Like [`Self::get_twiddles`], but it caches nothing.
+    pub(crate) fn compute_twiddles(self, prime: Prime) -> Twiddles {
+        Twiddles::compute(prime, (self as usize).max(Self::N16384 as usize))
     }
 
     /// Writes the evaluations of `key`, scaled to cancel the factors that [`Self::multiply_polynomials`] adds.

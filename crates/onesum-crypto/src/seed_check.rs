@@ -86,13 +86,12 @@ impl SeedChecker {
                 }
             }
             let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
+            // The cached table of each prime would stay in a replica's memory, which needs only the basis's.
+            let twiddles = layout.degree.compute_twiddles(prime);
             for fold in &mut folds {
                 let polynomial = &mut fold.polynomials[range.clone()];
                 scale_residues(prime, polynomial, inverse_length);
-                layout
-                    .degree
-                    .get_twiddles(prime)
-                    .transform_inverse(polynomial);
+                twiddles.transform_inverse(polynomial);
             }
         }
         Self {

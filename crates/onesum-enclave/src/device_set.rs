@@ -1,19 +1,17 @@
 //! The ids of a round's members, which are all that grows with a round.
 //!
-//! A tree of 500,000 ids would take twice the memory, and fill the locked heap with public data.
+//! It keeps a 64-bit keyed hash of each id, so it finds every repeated device. Two of 500,000 distinct
+//! ids collide with probability 2^-27. Each process has its own key, so only it then refuses the set.
 
 use onesum_protocol::{DeviceId, DeviceSet, Digest};
 
-/// A marker byte and an id.
-type Slot = [u8; 1 + size_of::<DeviceId>()];
-
-const EMPTY_SLOT: Slot = [0; _];
+const EMPTY_SLOT: u64 = 0;
 
 /// A hash table of fixed capacity, with linear probing.
 #[derive(Clone)]
 pub(crate) struct DeviceTable {
     hash_key: Digest,
-    slots: Vec<Slot>,
+    slots: Vec<u64>,
 }
 
 impl DeviceTable {
@@ -23,34 +21,27 @@ impl DeviceTable {
         Self { hash_key, slots }
     }
 
-    /// Returns the index at which `slot` belongs, or `None` if the table has it.
-    fn find_vacant_slot(&self, slot: &Slot) -> Option<usize> {
-        let hash = blake3::keyed_hash(&self.hash_key.0, slot);
-        let start =
-            u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]) as usize % self.slots.len();
-        ((start..self.slots.len()).chain(0..start))
-            .find(|&index| [*slot, EMPTY_SLOT].contains(&self.slots[index]))
-            .filter(|&index| self.slots[index] == EMPTY_SLOT)
+    /// Returns the index at which `device_id` belongs and its hash, or `None` if the table has it.
+    fn find_vacant_slot(&self, device_id: &DeviceId) -> Option<(usize, u64)> {
+        let digest = blake3::keyed_hash(&self.hash_key.0, &device_id.0);
+        let hash = u64::from_le_bytes(digest.as_bytes().as_chunks().0[0]).max(EMPTY_SLOT + 1);
+        let start = (hash % self.slots.len() as u64) as usize;
+        let mut indexes = (start..self.slots.len()).chain(0..start);
+        let index = indexes.find(|&index| [hash, EMPTY_SLOT].contains(&self.slots[index]))?;
+        (self.slots[index] == EMPTY_SLOT).then_some((index, hash))
     }
 }
 
 impl DeviceSet for DeviceTable {
     fn contains(&self, device_id: &DeviceId) -> bool {
-        self.find_vacant_slot(&encode_slot(device_id)).is_none()
+        self.find_vacant_slot(device_id).is_none()
     }
 
     fn insert(&mut self, device_id: DeviceId) {
-        let slot = encode_slot(&device_id);
-        if let Some(index) = self.find_vacant_slot(&slot) {
-            self.slots[index] = slot;
+        if let Some((index, hash)) = self.find_vacant_slot(&device_id) {
+            self.slots[index] = hash;
         }
     }
-}
-
-fn encode_slot(device_id: &DeviceId) -> Slot {
-    let mut slot = [1; _];
-    slot[1..].copy_from_slice(&device_id.0);
-    slot
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! Keeps secrets out of swap: their memory is locked, or the host has no swap.
 //!
 //! The default `RLIMIT_MEMLOCK` of 8 MiB cannot hold the buffers of a full-size round. Under such a
-//! limit, each large buffer gets an unlocked mapping of its own, and everything else is locked.
+//! limit on a host with swap, each large buffer gets an unlocked mapping of its own, and everything
+//! else is locked.
 
 use std::fs::File;
 use std::ops::Range;
@@ -32,8 +33,8 @@ pub enum LockedMemory {
     /// The stacks and the small allocations, which hold every key and seed. The values that seeds
     /// expand to, their sums and the private weights of the checks can reach swap.
     Keys,
-    /// Nothing, and the host has no swap.
-    Nothing,
+    /// The host has no swap. The stacks and the start of the heap are locked, as far as the limit allows.
+    NoSwap,
 }
 
 /// Memory for secrets could not be locked on a host that has swap.
@@ -45,12 +46,16 @@ pub struct MemoryLockError(io::Error);
 
 /// Returns whether `lock_result` is a success. A failure is an error only if the host has swap.
 pub fn check_memory_lock(lock_result: io::Result<()>) -> Result<bool, MemoryLockError> {
-    require_lock_or_no_swap(lock_result, rustix::system::sysinfo().totalswap > 0)
+    require_lock_or_no_swap(lock_result, has_swap())
+}
+
+pub(crate) fn has_swap() -> bool {
+    rustix::system::sysinfo().totalswap > 0
 }
 
 /// Locks all present and future memory if the limit allows that, and configures the heap accordingly.
 /// Call it before any other thread starts.
-pub(crate) fn lock_all_memory() -> bool {
+pub(crate) fn lock_all_memory(has_swap: bool) -> bool {
     let limit = getrlimit(Resource::Memlock).current.unwrap_or(u64::MAX);
     let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
     // An allocation past an enforced limit would fail during a round. A privileged process has none.
@@ -59,7 +64,7 @@ pub(crate) fn lock_all_memory() -> bool {
     if !is_locked {
         let _ = munlockall();
     }
-    configure_heap(is_locked);
+    configure_heap(has_swap && !is_locked);
     is_locked
 }
 
@@ -88,13 +93,14 @@ pub(crate) fn lock_heap_growth() {
     }
 }
 
-/// Makes all threads share one heap, which never shrinks. If `is_all_locked`, the heap also keeps the
-/// buffers of one upload for the next, which saves their page faults.
+/// Makes all threads share one heap, which never shrinks. Unless `separates_buffers`, the heap keeps
+/// the buffers of one upload for the next, since their page faults would more than double its time.
 #[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
-fn configure_heap(is_all_locked: bool) {
-    let min_mapped_bytes = match is_all_locked {
-        true => 1 << 20,
-        false => MIN_UNLOCKED_BYTES,
+fn configure_heap(separates_buffers: bool) {
+    let min_mapped_bytes = match separates_buffers {
+        true => MIN_UNLOCKED_BYTES,
+        // Only a whole request or reply is larger, and a mapping of its own leaves no hole in the heap.
+        false => 1536 << 10,
     };
     // SAFETY: `mallopt` only sets a parameter, and no other thread exists that could read it.
     #[cfg(target_env = "gnu")]
@@ -128,7 +134,7 @@ fn parse_writable_range(line: &str) -> Option<Range<usize>> {
     fields.starts_with("rw").then_some(start?..end?)
 }
 
-fn require_lock_or_no_swap(
+pub(crate) fn require_lock_or_no_swap(
     lock_result: io::Result<()>,
     has_swap: bool,
 ) -> Result<bool, MemoryLockError> {

@@ -17,7 +17,7 @@ use seccompiler::{
 
 use crate::Workers;
 use crate::memory_lock::{
-    LockedMemory, MemoryLockError, check_memory_lock, lock_all_memory, lock_stacks_and_heap,
+    LockedMemory, MemoryLockError, lock_all_memory, lock_stacks_and_heap, require_lock_or_no_swap,
 };
 
 const ZERO_LIMIT: Rlimit = Rlimit {
@@ -55,21 +55,25 @@ pub struct SandboxReport {
     pub is_landlock_enforced: bool,
 }
 
-/// Confines the calling process, which must have one thread, and starts its workers. It cannot be undone.
-pub fn enter_sandbox() -> Result<(SandboxReport, Workers), SandboxError> {
+/// Confines the calling process, which must have one thread, and starts its workers. It cannot be
+/// undone. `has_swap` says whether the host has swap.
+pub fn enter_sandbox(has_swap: bool) -> Result<(SandboxReport, Workers), SandboxError> {
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setrlimit(Resource::Core, ZERO_LIMIT)?;
-    let is_all_locked = lock_all_memory();
+    let is_all_locked = lock_all_memory(has_swap);
     let maps = (!is_all_locked).then(|| File::open("/proc/self/maps"));
     let is_landlock_enforced = deny_file_access()?;
     // A thread inherits the Landlock domain, and the filter then covers all threads at once.
     let workers = Workers::spawn_threads().map_err(SandboxError::Thread)?;
     let locked_memory = match maps {
         None => LockedMemory::All,
-        Some(maps) => match check_memory_lock(maps.and_then(lock_stacks_and_heap))? {
-            true => LockedMemory::Keys,
-            false => LockedMemory::Nothing,
-        },
+        Some(maps) => {
+            require_lock_or_no_swap(maps.and_then(lock_stacks_and_heap), has_swap)?;
+            match has_swap {
+                true => LockedMemory::Keys,
+                false => LockedMemory::NoSwap,
+            }
+        }
     };
     let report = SandboxReport {
         locked_memory,

@@ -8,8 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Barrier, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::{io, process, thread};
 
-/// Each takes up to 0.6 MB, and a fourth would leave the largest task too little of the default
-/// `RLIMIT_MEMLOCK`. See `journal/enclave-threads.md`.
+/// Each takes up to 7 MB, and a fourth would leave too little of the memory cap. See
+/// `journal/enclave-memory.md`.
 pub const WORKER_COUNT: usize = 3;
 
 /// A whole stack counts as locked memory.

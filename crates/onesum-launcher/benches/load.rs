@@ -2,7 +2,7 @@
 //!
 //! `cargo bench -p onesum-launcher --bench load -- int32 4 2000000 40000` names the value type (`int32`
 //! or `floats`), the number of replicas, the dimension and `max_clients`. Without arguments it runs both
-//! types with four and six replicas.
+//! types with four and six replicas. With `ONESUM_BENCH_SWAP` set, the enclave runs as on a host with swap.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -32,7 +32,7 @@ async fn main() {
 }
 
 async fn measure_task(value_type: &str, [replica_count, dimension, max_clients]: [u32; 3]) {
-    let cluster = Cluster::start_with(replica_count as usize, |parameters| {
+    let mut cluster = Cluster::start_with(replica_count as usize, |parameters| {
         (parameters.dimension, parameters.max_clients) = (dimension, max_clients);
         if value_type == "floats" {
             parameters.value_type = ValueType::Floats {
@@ -43,6 +43,9 @@ async fn measure_task(value_type: &str, [replica_count, dimension, max_clients]:
         }
     })
     .await;
+    if std::env::var_os("ONESUM_BENCH_SWAP").is_some() {
+        cluster.restart_with_swap(0).await;
+    }
     let load = Load::prepare(&cluster).await;
     load.release_first_round(&cluster).await;
     let full_count = load.uploads.len();

@@ -5,7 +5,6 @@ mod common;
 use common::Cluster;
 use common::load::Load;
 use onesum_enclave::WORKER_COUNT;
-use onesum_protocol::MAX_BATCH_SIZE;
 use procfs::process::{MMapPath, MemoryMap, Process, VmFlags};
 use rustix::process::{Resource, Rlimit, geteuid, setrlimit};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
@@ -26,15 +25,13 @@ async fn full_size_load_fits_the_cap_and_keys_stay_locked_under_the_default_limi
     })
     .await;
     let load = Load::prepare(&cluster).await;
-    assert_eq!(load.uploads.len(), MAX_BATCH_SIZE);
     run_load(&cluster, &load).await;
 
     setrlimit(Resource::Memlock, DEFAULT_MEMLOCK_LIMIT).expect("`ulimit -l` is at least 8192");
     if geteuid().is_root() {
         remove_capability_from_bounding_set(CapabilitySet::IPC_LOCK).unwrap();
     }
-    cluster.stop_replica(0).await;
-    cluster.start_replica(0).await;
+    cluster.restart_with_swap(0).await;
     run_load(&cluster, &load).await;
     // Only a privileged process can list the mappings of one that is not dumpable.
     let Ok(mappings) = Process::new(cluster.read_process_id(0)).unwrap().smaps() else {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use onesum_enclave::message::{MAX_APPEND_BATCH_COUNT, MAX_APPEND_COUNT};
+use onesum_enclave::message::{MAX_APPEND_COUNT, count_max_batches};
 use onesum_protocol::{CertifiedBatch, Digest, Entry, MemberList, RoundNumber};
 use parking_lot::RwLock;
 
@@ -152,7 +152,8 @@ impl Load {
             if end <= indexes.start {
                 continue;
             }
-            if end > max_end || selected.len() == MAX_APPEND_BATCH_COUNT {
+            if end > max_end || selected.len() >= count_max_batches(batch.certified.row_sums.len())
+            {
                 break;
             }
             let entries = list.entries().get(start as usize..end as usize)?;

@@ -90,6 +90,11 @@ struct Certifier<'a> {
 }
 
 impl Quorum {
+    /// The most uploads that fit one [`Self::certify_batch`].
+    pub fn get_max_batch_size(&self) -> usize {
+        onesum_enclave::message::count_max_uploads(&self.get_trust().task)
+    }
+
     /// Certifies those of `uploads` that are valid. They must be of distinct devices, and have passed
     /// the checks of their entries and bodies.
     ///

@@ -8,8 +8,8 @@ use std::pin::pin;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use onesum_protocol::Round;
 use onesum_protocol::api::RefusalReason;
-use onesum_protocol::{MAX_BATCH_SIZE, Round};
 use onesum_quorum::{BatchRejection, Certification, Quorum};
 use onesum_state::ledger::{LedgerView, RoundLog};
 use onesum_state::metered::CallMeter;
@@ -54,7 +54,7 @@ impl Certifier<'_> {
     /// another. So batches are full when the replicas are the bottleneck.
     async fn wait_for_batch(&self, last_started_at: Option<Instant>) -> Vec<QueuedUpload> {
         let (interval, now) = (self.pacing.batching_interval, Instant::now());
-        let full_count = MAX_BATCH_SIZE.min(self.pacing.get_batch_limit());
+        let full_count = (self.quorum.get_max_batch_size()).min(self.pacing.get_batch_limit());
         let mut deadline = last_started_at.map_or(now, |time| time + interval);
         self.queue.wait_for_validated(1).await;
         while (timeout_at(deadline, self.queue.wait_for_validated(full_count)).await).is_err()

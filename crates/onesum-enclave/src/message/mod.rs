@@ -7,11 +7,10 @@ mod status;
 mod watermark;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::RowSums;
 use onesum_log::RecoveryBase;
 use onesum_protocol::{
     BatchReply, BatchView, Descriptor, Digest, Document, MAX_BATCH_SIZE, MemberSet, MemberView,
-    ModelDigest, PublicKey, Release, ReleasedKey, Round, RoundKey, RoundNumber, Signed, TaskId,
+    ModelDigest, PublicKey, Release, ReleasedKey, RoundKey, RoundNumber, Signed, Task, TaskId,
     UploadView, Vote,
 };
 
@@ -33,8 +32,8 @@ pub const MAX_APPEND_COUNT: usize = 256;
 /// The most batches in one [`Request::AppendEntries`].
 pub const MAX_APPEND_BATCH_COUNT: usize = 64;
 
-/// The longest encoded [`Call`]. At 2,000,000 values, a [`Request::SignBatch`] of 32 uploads fits.
-pub const MAX_REQUEST_BYTES: usize = 5 << 20;
+/// The longest encoded [`Call`]. It bounds a worker's memory; see `journal/enclave-memory.md`.
+pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 
 /// The longest encoded [`Call`] that is not a [`CallKind::Job`]. A decoded state can be many times larger.
 pub const MAX_ORDERED_REQUEST_BYTES: usize = 256 << 10;
@@ -45,17 +44,18 @@ pub const MAX_REPLY_BYTES: usize = 3 << 20;
 /// More than the encoding of a member without its proof, or of a batch without its members and rows.
 const MAX_ITEM_BYTES: usize = 4 << 10;
 
-/// Counts the uploads of `round` that fit one [`Request::SignBatch`].
-pub fn count_max_uploads(round: &Round) -> usize {
-    let upload_size = round.to_parameters().proof_size() + MAX_ITEM_BYTES;
-    (MAX_REQUEST_BYTES / upload_size).min(MAX_BATCH_SIZE)
+/// Counts the uploads of `task` that fit one [`Request::SignBatch`]: 17 at 2,000,000 int32 values.
+pub fn count_max_uploads(task: &Task) -> usize {
+    let seed_count = task.replica_set().replica_count();
+    // The other replicas' envelopes are more than the entry, the header and a second envelope.
+    let prefix_size = task.compute_upload_size(seed_count) - task.layout().body_size();
+    (MAX_REQUEST_BYTES / prefix_size).min(MAX_BATCH_SIZE)
 }
 
-/// Counts the batches of `round` that fit one [`Request::AppendEntries`].
-pub fn count_max_batches(round: &Round) -> usize {
-    let batch_size = RowSums::get_encoded_size(round.task().layout()) + MAX_ITEM_BYTES;
-    ((MAX_REQUEST_BYTES - MAX_APPEND_COUNT * MAX_ITEM_BYTES) / batch_size)
-        .min(MAX_APPEND_BATCH_COUNT)
+/// Counts the batches with summed rows of `row_sums_size` bytes that fit one [`Request::AppendEntries`].
+pub fn count_max_batches(row_sums_size: usize) -> usize {
+    let available_size = MAX_REQUEST_BYTES - MAX_APPEND_COUNT * MAX_ITEM_BYTES;
+    (available_size / (row_sums_size + MAX_ITEM_BYTES)).clamp(1, MAX_APPEND_BATCH_COUNT)
 }
 
 /// A request, with the deployment and replica for which it is meant. Any other replica refuses it.
@@ -132,7 +132,7 @@ pub enum Request {
         round: RoundNumber,
         /// The members before `batches`.
         prefix: MemberSet,
-        /// At most [`MAX_APPEND_BATCH_COUNT`] batches of [`MAX_APPEND_COUNT`] members in all. The
+        /// At most [`count_max_batches`] batches of [`MAX_APPEND_COUNT`] members in all. The
         /// round's first batch fixes its model until a reset.
         batches: Vec<BatchView>,
     },

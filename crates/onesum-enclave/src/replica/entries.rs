@@ -7,20 +7,23 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use onesum_protocol::{
-    AppendError, BatchError, BatchSums, BatchView, MemberAccumulator, MemberSet, RoundNumber,
-    TaskId,
+    AppendError, BatchError, BatchSums, BatchView, Digest, MemberAccumulator, MemberSet,
+    RoundNumber, TaskId,
 };
 
 use super::{Answer, Replica, SeedHolder};
+use crate::Workers;
 use crate::device_set::DeviceTable;
 use crate::message::{MAX_APPEND_BATCH_COUNT, MAX_APPEND_COUNT, Refusal, Reply};
 use crate::workers::lock_mutex;
-use crate::{WORKER_COUNT, Workers};
 
 /// The round being finalized, and the one that is open meanwhile.
 const ACCUMULATED_ROUND_COUNT: u64 = 2;
 
-/// The fewest members for which a request uses one more thread, which needs sums of its own.
+/// The threads of one request. Two threads' sums take as much memory as one thread's batch of proofs.
+const MAX_THREAD_COUNT: usize = 2;
+
+/// The fewest members for which a request uses a second thread.
 const MIN_MEMBERS_PER_THREAD: usize = 32;
 
 pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
@@ -48,7 +51,7 @@ impl SharedAccumulator {
         holder: SeedHolder,
         prefix: MemberSet,
         batches: Vec<BatchView>,
-        workers: &Workers,
+        (workers, hash_key): (&Workers, Digest),
     ) -> Result<Reply, Refusal> {
         if let Some(progress) = check_prefix(self.lock_sums().as_ref(), prefix, &holder)? {
             return Ok(Reply::Progress(progress));
@@ -63,7 +66,7 @@ impl SharedAccumulator {
         }
         let mut sums = match guard.take() {
             Some(sums) => sums,
-            None => create_accumulator(&holder)?,
+            None => create_accumulator(&holder, hash_key)?,
         };
         let (result, progress) = (sums.add_sums(&batch_sums), sums.to_set());
         *guard = (progress.count > 0).then_some(sums);
@@ -98,9 +101,9 @@ impl Replica {
         };
         let model_digest = first_batch.certificate.statement.model_digest;
         let holder = self.derive_holder(task_id, round, model_digest)?;
-        let workers = self.workers.clone();
+        let (workers, hash_key) = (self.workers.clone(), self.boot_nonce);
         Ok(Answer::Job(Box::new(move || {
-            accumulator.append_batches(holder, prefix, batches, &workers)
+            accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
         })))
     }
 
@@ -122,9 +125,9 @@ pub(super) fn get_progress(sums: Option<&Accumulator>) -> MemberSet {
     sums.map(Accumulator::to_set).unwrap_or_default()
 }
 
-fn create_accumulator(holder: &SeedHolder) -> Result<Accumulator, Refusal> {
+fn create_accumulator(holder: &SeedHolder, hash_key: Digest) -> Result<Accumulator, Refusal> {
     let (round, max_clients) = (&holder.round, holder.round.task().parameters().max_clients);
-    let device_ids = DeviceTable::new(max_clients as usize, round.descriptor_digest());
+    let device_ids = DeviceTable::new(max_clients as usize, hash_key);
     Accumulator::with_device_set(round.clone(), holder.replica_index, device_ids)
         .map_err(|error| refuse_batch(0, error))
 }
@@ -146,14 +149,14 @@ fn check_prefix(
 /// A batch after its index in the request, and that of its first member.
 type IndexedBatch = (usize, usize, BatchView);
 
-/// Verifies `batches`, and sums their rows and seeds, on as many threads as they can occupy.
+/// Verifies `batches`, and sums their rows and seeds.
 fn sum_batches(
     holder: &Arc<SeedHolder>,
     batches: Vec<BatchView>,
     workers: &Workers,
 ) -> Result<Option<BatchSums>, Refusal> {
     let members_per_thread =
-        (count_members(&batches).div_ceil(WORKER_COUNT)).max(MIN_MEMBERS_PER_THREAD);
+        (count_members(&batches).div_ceil(MAX_THREAD_COUNT)).max(MIN_MEMBERS_PER_THREAD);
     let (mut groups, mut member_offset) = (Vec::<Vec<_>>::new(), 0);
     for (batch_index, batch) in batches.into_iter().enumerate() {
         let member_count = batch.members.len();

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use onesum_crypto::{Header, MAX_CLIENTS, MAX_DIMENSION, ReplicaSum, RowSums};
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
-    Call, CallKind, MAX_ORDERED_REQUEST_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Request,
-    TaskStatus,
+    Call, CallKind, MAX_APPEND_COUNT, MAX_ORDERED_REQUEST_BYTES, MAX_REPLY_BYTES,
+    MAX_REQUEST_BYTES, Refusal, Reply, Request, TaskStatus, count_max_batches, count_max_uploads,
 };
 use onesum_enclave::{Platform, SealedUpdate, StartReport};
 use onesum_log::Command;
-use onesum_protocol::testing::fingerprint_layout;
-use onesum_protocol::{Digest, Document, TaskId};
+use onesum_protocol::testing::{Fixture, fingerprint_layout};
+use onesum_protocol::{Digest, Document, Envelope, MemberView, TaskId, UploadView};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -32,6 +33,11 @@ fn a_map_decodes_only_with_strictly_ascending_keys() {
 fn frames_and_calls_have_bounded_lengths() {
     let request = HostFrame::Request(0, vec![0; MAX_REQUEST_BYTES]);
     write_frame(&mut Vec::new(), &request).unwrap();
+    write_frame(
+        &mut Vec::new(),
+        &EnclaveFrame::Reply(0, vec![0; MAX_REPLY_BYTES]),
+    )
+    .unwrap();
     let error = read_frame::<HostFrame>(&mut [0xff; 4].as_slice())
         .err()
         .unwrap();
@@ -44,6 +50,62 @@ fn frames_and_calls_have_bounded_lengths() {
             .ends_with(&MAX_ORDERED_REQUEST_BYTES.to_string()),
         "{refusal}"
     );
+}
+
+#[test]
+fn fullest_requests_and_the_key_fit_their_bounds_in_every_layout() {
+    let dimensions = [
+        1,
+        1_000,
+        200_000,
+        2_000_000,
+        5_000_000,
+        MAX_DIMENSION as u32,
+    ];
+    for (dimension, max_clients, replica_count) in dimensions.into_iter().flat_map(|dimension| {
+        [
+            (dimension, 1_000, 4),
+            (dimension, 40_000, 4),
+            (dimension, MAX_CLIENTS, 6),
+        ]
+    }) {
+        let fixture = Fixture::with_replica_count(replica_count, |parameters| {
+            (parameters.dimension, parameters.max_clients) = (dimension, max_clients);
+        });
+        let round = fixture.derive_round(ROUND);
+        let (task, parameters) = (round.task(), round.to_parameters());
+        let forwarded = |index| (index, vec![0; parameters.forwarded_envelope_size()]);
+        let mut batch = MEMBERS.batches[0].to_view(0);
+        let member = MemberView {
+            header: vec![0; Header::get_encoded_size(&parameters)],
+            envelope: Envelope::Forwarded([1, 2].map(forwarded)),
+            ..batch.members.remove(0)
+        };
+        batch.row_sums = vec![0; RowSums::get_encoded_size(task.layout())];
+        let key_size = ReplicaSum::get_encoded_size(&parameters) + batch.row_sums.len();
+        assert!(key_size + 64 <= MAX_REPLY_BYTES, "{dimension}");
+        let batch_count = count_max_batches(batch.row_sums.len());
+        batch.members = vec![member.clone(); MAX_APPEND_COUNT.div_ceil(batch_count)];
+        let upload = UploadView {
+            member,
+            proof: vec![0; parameters.proof_size()],
+        };
+        assert!(count_max_uploads(task) > 0, "{dimension}");
+        for request in [
+            build_sign_request(&round, vec![upload; count_max_uploads(task)], true),
+            Request::AppendEntries {
+                task_id: task.id(),
+                round: ROUND,
+                prefix: Default::default(),
+                batches: vec![batch; batch_count],
+            },
+        ] {
+            assert!(
+                request.encode_call(task.id().0).len() <= MAX_REQUEST_BYTES,
+                "{dimension}"
+            );
+        }
+    }
 }
 
 #[test]

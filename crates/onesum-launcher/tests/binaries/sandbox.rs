@@ -15,7 +15,7 @@ const BLOCK_BYTES: usize = 1_000_000;
 fn main() {
     assert_eq!(std::env::vars_os().count(), 0);
     let memory_limit = getrlimit(Resource::As);
-    let (_, workers) = onesum_enclave::enter_sandbox().expect("the kernel supports seccomp");
+    let (_, workers) = onesum_enclave::enter_sandbox(false).expect("the kernel supports seccomp");
 
     // The barrier puts one job on each thread. A panic on a worker would abort, as the cap does.
     panic::set_hook(Box::new(|info| {

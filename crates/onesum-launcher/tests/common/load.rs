@@ -65,9 +65,10 @@ impl Load {
                 .unwrap()
                 .to_view(0)
         };
-        let upload_count = count_max_uploads(round) as u64;
+        let upload_count = count_max_uploads(round.task()) as u64;
         let certify_batches = |batch_size| {
-            let member_count = MAX_APPEND_COUNT.min(batch_size * count_max_batches(round));
+            let member_count = MAX_APPEND_COUNT
+                .min(batch_size * count_max_batches(RowSums::get_encoded_size(layout)));
             certify_seeds(fixture, round, &update, 0..member_count as u64, batch_size)
         };
         Self {

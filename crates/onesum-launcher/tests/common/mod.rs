@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use url::Url;
 
 pub const ENCLAVE_BINARY: &str = env!("CARGO_BIN_EXE_onesum-test-enclave");
+pub const SWAP_BINARY: &str = env!("CARGO_BIN_EXE_onesum-test-enclave-with-swap");
 pub const SANDBOX_BINARY: &str = env!("CARGO_BIN_EXE_onesum-test-sandbox");
 
 type Launcher = (CancellationToken, JoinHandle<Result<(), LauncherError>>);
@@ -58,7 +59,9 @@ impl Cluster {
             edit(parameters);
         });
         fixture.trust.platform_keys = ceremony.platform_keys();
-        fixture.trust.measurements = vec![measure_binary(Path::new(ENCLAVE_BINARY)).unwrap()];
+        fixture.trust.measurements = [ENCLAVE_BINARY, SWAP_BINARY]
+            .map(|path| measure_binary(Path::new(path)).unwrap())
+            .into();
 
         let authority = Authority::generate().unwrap();
         let client_tls =
@@ -143,6 +146,12 @@ impl Cluster {
             panic!("replica {index} did not start: {:?}", task.await);
         }
         self.launchers[index] = Some((shutdown, task));
+    }
+
+    pub async fn restart_with_swap(&mut self, index: usize) {
+        self.stop_replica(index).await;
+        self.configs[index].binary = Some(SWAP_BINARY.into());
+        self.start_replica(index).await;
     }
 
     pub async fn stop_replica(&mut self, index: usize) {
