@@ -12,6 +12,9 @@ use super::{Answer, Replica, SeedHolder};
 use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
 use crate::state::TaskRecord;
 
+/// Checking one upload takes about as much memory as this many proofs.
+const WORKING_PROOF_COUNT: usize = 36;
+
 impl Replica {
     /// Like [`Self::require_round`], but refuses an index that the round's seeds do not exclude.
     pub(super) fn require_seed_round(
@@ -49,12 +52,14 @@ impl Replica {
         verifies_proofs: bool,
     ) -> Result<Answer, Refusal> {
         Refusal::check_count("uploads", uploads.len(), MAX_BATCH_SIZE)?;
+        let proof_size = holder.round.to_parameters().proof_size();
+        let memory_bytes = (uploads.len() + WORKING_PROOF_COUNT) * proof_size;
         let link_digest = self.require_member()?.0.link_digest;
         let (voting_key, cache) = (
             self.config.voting_key.clone(),
             Arc::clone(&self.seed_checker),
         );
-        Ok(Answer::Job(Box::new(move || {
+        Ok(Answer::from_job(memory_bytes, move || {
             let reply = cache.use_checker(holder.round.to_parameters(), |seed_checker| {
                 let signer = BatchSigner {
                     round: &holder.round,
@@ -67,7 +72,7 @@ impl Replica {
                 signer.sign_batch(uploads, verifies_proofs)
             });
             (reply.map(Reply::Batch)).map_err(|error| Refusal::Malformed(error.to_string()))
-        })))
+        }))
     }
 
     /// The recipient learns only seeds that it is to hold anyway, so the members need no certificate.
@@ -85,7 +90,7 @@ impl Replica {
         if recipient_index == holder.replica_index {
             return Err(Refusal::UntrustedRecipient("it has this index".into()));
         }
-        Ok(Answer::Job(Box::new(move || {
+        Ok(Answer::from_job(0, move || {
             let forward_member = |member| {
                 let seeds = holder.open_seeds(member)?;
                 (seeds.forward_seeds(recipient_index.into(), &public_key)).ok()
@@ -93,18 +98,18 @@ impl Replica {
             Ok(Reply::Envelopes(
                 members.iter().map(forward_member).collect(),
             ))
-        })))
+        }))
     }
 }
 
 impl SeedHolder {
     pub(super) fn check_seeds(self, members: Vec<MemberView>) -> Result<Answer, Refusal> {
         Refusal::check_count("members", members.len(), MAX_APPEND_COUNT)?;
-        Ok(Answer::Job(Box::new(move || {
+        Ok(Answer::from_job(0, move || {
             let unusable = (members.iter().zip(0..))
                 .filter_map(|(member, index)| self.open_seeds(member).is_none().then_some(index));
             Ok(Reply::UnusableSeeds(unusable.collect()))
-        })))
+        }))
     }
 
     fn open_seeds(&self, member: &MemberView) -> Option<CheckedSeeds> {

@@ -6,6 +6,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use onesum_crypto::ReplicaSum;
 use onesum_protocol::{
     AppendError, BatchError, BatchSums, BatchView, Digest, MemberAccumulator, MemberSet,
     RoundNumber, TaskId,
@@ -102,9 +103,11 @@ impl Replica {
         let model_digest = first_batch.certificate.statement.model_digest;
         let holder = self.derive_holder(task_id, round, model_digest)?;
         let (workers, hash_key) = (self.workers.clone(), self.boot_nonce);
-        Ok(Answer::Job(Box::new(move || {
+        // A sum takes twice as much memory as its encoding, at most.
+ let memory_bytes = MAX_THREAD_COUNT * 2 * ReplicaSum::get_encoded_size(&holder.round.to_parameters());
+ Ok(Answer::from_job(memory_bytes, move || {
             accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
-        })))
+        }))
     }
 
     pub(super) fn reset_entries(
