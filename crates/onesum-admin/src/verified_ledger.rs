@@ -32,8 +32,17 @@ impl Admin {
             marks: self.open_marks_with_genesis().await?,
             _proof: (),
         };
-        ledger.fetch_head().await?;
-        Ok(ledger)
+        let Err(error) = ledger.fetch_head().await else {
+            return Ok(ledger);
+        };
+        // The link of a newly formatted ledger stays pending if the replicas have recovered since.
+        if matches!(error, AdminError::LinkPending) {
+            let (inspection, head) = (self.inspect_replicas().await?, self.read_head().await?);
+            if inspection.find_later_epoch(&head.links).is_some() {
+                return Err(LedgerMismatch::LostEpoch.into());
+            }
+        }
+        Err(error)
     }
 }
 

@@ -172,7 +172,10 @@ fn describe_replica(state: &Result<ReplicaState, ReplicaError>) -> ReplicaStatus
     let is_public = membership.is_some()
         || matches!(
             error,
-            ReplicaError::OtherHistory | ReplicaError::Refused(Refusal::OtherReplica(_))
+            ReplicaError::OtherHistory
+                | ReplicaError::Refused(
+                    Refusal::OtherReplica(_) | Refusal::RecoveryNotPermitted { .. }
+                )
         );
     ReplicaStatus {
         error: Some(match is_public {

@@ -113,7 +113,7 @@ async fn repair_copies_the_certificates_that_a_restored_ledger_lacks() {
     recover_task(&mut service, 1).await;
     abort_empty_round(&service, FIRST_RECOVERED_ROUND).await;
     let directories = [0, 1, 2].map(|index| {
-        (service.workspace).resolve(format!("task/storage/blobs-{index}/outcomes/1000"))
+        (service.workspace).resolve(format!("task/storage/blobs-{index}/outcomes/1000000"))
     });
     let is_complete = |path: &PathBuf| !path.to_string_lossy().contains("/.staging-");
     let has_all_copies = || {

@@ -264,7 +264,7 @@ async fn restored_certificates_of_a_forked_epoch_are_not_served() {
     replace_sqlite_ledger(&service, &saved_ledger);
     restore_ledger(&service, "restore");
     wait_for_epoch(&mut service, 2).await;
-    abort_empty_round(&service, 2_000_001).await;
+    abort_empty_round(&service, 2_000_000_001).await;
     assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
 }
 
@@ -274,7 +274,7 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     recover_task(&mut service, 1).await;
     lose_storage(&mut service);
     let authority = service.workspace.resolve("task/authority");
-    fs::remove_file(authority.join("epochs.bin")).unwrap();
+    fs::remove_file(authority.join("recovery.bin")).unwrap();
 
     service.run_operator_command("format");
     (service.workspace).expect_failure("recover task", 1, "onesum restore");
@@ -295,7 +295,7 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
 
     lose_storage(&mut service);
     service.run_operator_command("format");
-    fs::remove_file(authority.join("epochs.bin")).unwrap();
+    fs::remove_file(authority.join("recovery.bin")).unwrap();
     service.workspace.expect_success("recover task --force");
     // The replicas' marks name the lost map.
     restore_ledger(&service, "restore");

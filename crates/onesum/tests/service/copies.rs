@@ -156,6 +156,7 @@ async fn absent_replica_with_its_state_joins_only_with_a_permit() {
     (service.workspace).expect_success("recover task --force --without-replica 3");
     // `recover` has written its permit, which it cannot do on a separate host.
     let permit_path = (service.workspace).resolve(format!("{directory}/platform.permit"));
+    fs::remove_file(permit_path.with_extension("recovery")).unwrap();
     fs::remove_file(permit_path).unwrap();
     wait_for_statuses(&mut service, "replica 3 lacks a permit", |status| {
         let error = status.replicas.get(3).and_then(|one| one.error.as_ref());

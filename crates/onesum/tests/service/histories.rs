@@ -27,7 +27,7 @@ fn replace_deployment(service: &mut Service, source: &str) {
 async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> String {
     service.run_operator_command("restore backup");
     let output = service.workspace.expect_success("recover task");
-    let expected_start = format!("Epoch {expected_epoch} begins with round {expected_epoch}000001");
+    let expected_start = format!("Epoch {expected_epoch} begins with round {expected_epoch}000000001");
     assert!(output.contains(&expected_start), "{output}");
     wait_for_epoch(service, expected_epoch).await;
     service.run_operator_command("restore backup");
@@ -85,12 +85,12 @@ async fn second_recovery_from_one_copy_continues_after_the_backup() {
 
     replace_deployment(&mut service, "copy");
     let output = rebuild_from_backup(&mut service, 2).await;
-    assert!(output.contains("The rounds from 1000002 up"), "{output}");
-    let cohort = service.fill_round(2_000_001, FLOOR).await;
+    assert!(output.contains("The rounds from 1000000002 up"), "{output}");
+    let cohort = service.fill_round(2_000_000_001, FLOOR).await;
     service.publish_round(&cohort).await;
     published.assert_published(&service.build_client()).await;
     let audit = service.run_client_command("audit");
-    assert!(audit.contains("round 1000001: published"), "{audit}");
+    assert!(audit.contains("round 1000000001: published"), "{audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,10 +104,10 @@ async fn forced_recovery_keeps_the_epoch_and_the_certificate_that_only_the_repli
 
     erase_ledger_and_certificates(&mut service);
     copy_contents(&service, "ledger", "task/storage/ledger");
-    fs::remove_file(service.workspace.resolve("task/authority/epochs.bin")).unwrap();
+    fs::remove_file(service.workspace.resolve("task/authority/recovery.bin")).unwrap();
     let output = service.workspace.expect_success("recover task --force");
     assert!(
-        output.contains("Epoch 2 begins with round 2000001"),
+        output.contains("Epoch 2 begins with round 2000000001"),
         "{output}"
     );
     // The first recovery changed the cluster map, and this ledger never had that version.
@@ -125,9 +125,9 @@ async fn forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replic
     erase_ledger_and_certificates(&mut service);
     (service.workspace).expect_failure("recover task --force", 1, "onesum restore");
     service.run_operator_command("restore");
-    for _ in 0..2 {
+    for gap_start in [2, FIRST_RECOVERED_ROUND] {
         let output = service.workspace.expect_success("recover task --force");
-        assert!(output.contains("The rounds from 2 up"), "{output}");
+        assert!(output.contains(&format!("The rounds from {gap_start} up")), "{output}");
     }
     wait_for_epoch(&mut service, 2).await;
     service.expect_abort(1, AbortReason::TooFewMembers).await;
@@ -155,7 +155,7 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     assert!(
         !service
             .workspace
-            .resolve("task/authority/epochs.bin")
+            .resolve("task/authority/recovery.bin")
             .exists()
     );
     // The port of a stopped aggregator stands for a stopped proxy.
@@ -234,7 +234,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
     wait_until_unready(&service, 0, "in an earlier epoch than the ledger").await;
-    service.expect_operator_failure("close 1000001", "replica");
+    service.expect_operator_failure("close 1000000001", "replica");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");
     assert_eq!(wait_for_value(fetch_epoch).await, 0);
@@ -298,12 +298,6 @@ fn erase_ledger(service: &Service) {
     empty_directory(&service.workspace.resolve("task/storage/ledger"));
 }
 
-fn erase_replicas(service: &Service) {
-    for name in ENCLAVES {
-        empty_directory(&service.cluster.get_data_directory(name));
-    }
-}
-
 /// Runs `restore_command`, and the `activate` that it names, if any.
 fn restore_and_activate(service: &Service, restore_command: &str) {
     let output = service.run_operator_command(restore_command);
@@ -359,7 +353,7 @@ async fn lost_certificate_before_a_published_round_is_not_reported_as_aborted() 
 
         stop_nodes(&mut service);
         erase_ledger(&service);
-        erase_replicas(&service);
+        service.erase_replicas(&ENCLAVES);
         service.run_operator_command(if is_restored_first {
             "restore backup"
         } else {
@@ -414,7 +408,7 @@ async fn snapshot_of_an_earlier_epoch_does_not_supersede_the_marks() {
 
     stop_nodes(&mut service);
     erase_ledger(&service);
-    erase_replicas(&service);
+    service.erase_replicas(&ENCLAVES);
     service.run_operator_command("restore");
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 1).await;
@@ -432,7 +426,7 @@ async fn revocation_between_a_recovery_and_its_restore_is_not_lost_unnoticed() {
     service.run_operator_command("backup backup");
     stop_nodes(&mut service);
     erase_ledger(&service);
-    erase_replicas(&service);
+    service.erase_replicas(&ENCLAVES);
     service.run_operator_command("restore");
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 1).await;
@@ -474,7 +468,7 @@ async fn reinstatement_before_a_recovery_undoes_no_later_revocation() {
         service.run_operator_command("backup backup");
 
         stop_nodes(&mut service);
-        erase_replicas(&service);
+        service.erase_replicas(&ENCLAVES);
         match is_revocation_in_backup {
             true => replace_sqlite_ledger(&service, &snapshot),
             false => erase_ledger(&service),
@@ -500,7 +494,7 @@ async fn recovery_of_a_copy_leaves_a_store_outside_its_directory_to_the_original
         service.workspace.resolve("task/storage/blobs-2"),
         service.workspace.resolve("disk"),
     );
-    fs::rename(&link, &disk).unwrap();
+    fs::create_dir(&disk).unwrap();
     std::os::unix::fs::symlink(&disk, link).unwrap();
     service.start_nodes().await;
     stop_nodes(&mut service);

@@ -44,7 +44,7 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
         r#"onesum_store_up{store="1"} 0"#,
         r#"onesum_ledger_member_up{member="2"} 0"#,
         r#"onesum_ledger_member_up{member="0"} 1"#,
-        r#"onesum_replica_ratchet_exports{replica="0"} 0"#,
+        r#"onesum_replica_member{replica="0"} 1"#,
         r#"onesum_error_replies_total{code="overloaded"} 0"#,
         "process_start_time_seconds ",
         "onesum_ready 1",

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use onesum_client::PreparedUpload;
 use onesum_cluster::{Backend, InitOptions};
+use onesum_crypto::testing::Check;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{Device, Round, generate_secret};
@@ -44,7 +45,10 @@ async fn round_with_every_kind_of_fault_and_one_replica_down_publishes_the_hones
             prepare_faulty_phone(&cohort.round, device, fault),
         );
     }
-    let faulty_ids: BTreeSet<_> = faulty_devices.iter().map(Device::id).collect();
+    // An upload with one unusable envelope is valid, and the other replicas repair it.
+    let faults = faulty_devices.iter().zip(Fault::ALL.into_iter().cycle());
+    let invalid = faults.filter(|(_, fault)| fault.failing_check() != Check::Envelope);
+    let faulty_ids: BTreeSet<_> = invalid.map(|(device, _)| device.id()).collect();
     let client = service.build_client();
     for (phone, result) in stream_uploads(&client, &phones).collect::<Vec<_>>().await {
         if faulty_ids.contains(&phone.upload.ticket.entry.device_id()) {
