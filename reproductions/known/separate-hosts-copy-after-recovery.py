@@ -20,7 +20,7 @@ from pathlib import Path
 import onesum
 from harness import BASE_PORT, BINARY, IS_CONTROL, report_verdict, run_command, submit_updates
 
-FIRST_ROUND = 1_000_001
+FIRST_ROUND = 1_000_000_001
 URL = f"https://127.0.0.1:{BASE_PORT}"
 REPLICA_HOSTS = [f"replica-{index}" for index in range(4)]
 

@@ -32,7 +32,7 @@ if "ONESUM_IN_NAMESPACE" not in os.environ:
 
 def test(workspace):
     deployment = Deployment(workspace, BINARY)
-    deployment.initialize("--defer-format")
+    deployment.initialize()
     deployment.enroll(1001)
     storage = deployment.directory / "storage"
     storage.mkdir(exist_ok=True)

@@ -55,11 +55,11 @@ def test(workspace):
         wait_until(
             lambda: (
                 host.restart_and_check()
-                and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_001]
+                and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_000_001]
             ),
             45,
         ),
-        "round 1000001 did not open",
+        "round 1000000001 did not open",
     )
     # These 70 MB fill etcd's current 64 MB log segment, as six rounds of 40,000 members do.
     for _ in range(70):

@@ -49,12 +49,12 @@ def test(workspace):
     if wait_until(
         lambda: (
             host.restart_and_check()
-            and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_001]
+            and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_000_001]
         ),
         45,
     ):
         return None
-    return f"expected round 1000001 to open; actual: {host.read_last_log_line('aggregator-0')}"
+    return f"expected round 1000000001 to open; actual: {host.read_last_log_line('aggregator-0')}"
 
 
 run_test(test)

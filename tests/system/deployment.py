@@ -32,7 +32,7 @@ BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "16400")) + PORTS_PER_WORKER 
 PORT_COUNT = 30
 DIMENSION = 8
 MEMBER_COUNT = 1000
-FIRST_RECOVERED_ROUND = 1_000_001
+FIRST_RECOVERED_ROUND = 1_000_000_001
 TIMEOUT_SECONDS = 90
 STORE_NAMES = ["store-0", "store-1", "store-2"]
 
@@ -340,16 +340,16 @@ class Deployment:
             fetch_reason, lambda: f"{fragments} in {self.fetch_path('/readyz', index)}"
         )
 
-    def fetch_store_errors(self):
-        status, body = self.fetch_path("/v1/status")
+    def fetch_store_errors(self, index=0):
+        status, body = self.fetch_path("/v1/status", index)
         stores = json.loads(body)["stores"] if status == 200 else []
         return {store["name"]: store["error"] for store in stores}
 
-    def wait_for_stores(self, working_names, refused_names=()):
+    def wait_for_stores(self, working_names, refused_names=(), index=0):
         """Waits until the status lists exactly these stores, and the remedy for each refused one."""
 
         def has_expected_stores():
-            errors = self.fetch_store_errors()
+            errors = self.fetch_store_errors(index)
             return (
                 set(errors) == {*working_names, *refused_names}
                 and all(errors[name] is None for name in working_names)
@@ -361,7 +361,7 @@ class Deployment:
         wait_until(
             has_expected_stores,
             lambda: (
-                f"{working_names} work and {refused_names} are refused: {self.fetch_store_errors()}"
+                f"{working_names} work and {refused_names} are refused: {self.fetch_store_errors(index)}"
             ),
         )
 

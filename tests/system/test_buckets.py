@@ -58,7 +58,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
 
 
 def test_health_probes_stay_within_the_write_rate_of_a_key(create_deployment, request):
-    deployment = create_deployment("--defer-format", "--aggregators", AGGREGATOR_COUNT)
+    deployment = create_deployment("--aggregators", AGGREGATOR_COUNT)
     deployment.plan_stores({"store-0": start_bucket(deployment, PROXY_PORT)})
     proxy = LimitingProxy()
     threading.Thread(target=proxy.serve_forever, daemon=True).start()

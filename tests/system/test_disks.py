@@ -126,7 +126,7 @@ def test_the_disks_of_an_earlier_release_keep_their_checkpoints(create_deploymen
 
 @pytest.mark.parametrize("is_in_place", [False, True], ids=["new_directory", "emptied_directory"])
 def test_directories_are_replaced_in_turn_under_onesum_up(create_deployment, is_in_place):
-    deployment = create_deployment("--defer-format")
+    deployment = create_deployment()
     disks = [deployment.root / f"disk-{index}/blobs" for index in range(3)]
     deployment.plan_directories(disks)
     deployment.start_process("up", [BINARY, "up", deployment.directory, "--drain-seconds", "0"])
@@ -141,7 +141,9 @@ def test_directories_are_replaced_in_turn_under_onesum_up(create_deployment, is_
         else:
             disk.rename(disk.with_suffix(".old"))
             disk.mkdir()
-        deployment.wait_for_stores(set(STORE_NAMES) - {name}, refused_names=[name])
+        # Until an aggregator has seen the missing label, a write of its may still be in progress.
+        for index in range(len(deployment.urls)):
+            deployment.wait_for_stores(set(STORE_NAMES) - {name}, refused_names=[name], index=index)
         if is_in_place:
             empty_directory(disk)
         deployment.expect_refusal("repair", f"onesum set-store {name}", "--format")

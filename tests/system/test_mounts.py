@@ -80,7 +80,7 @@ def test_aggregators_start_although_one_directory_gives_no_answer(create_deploym
 
 
 def test_a_slow_directory_restarts_no_aggregator(create_deployment):
-    deployment = create_deployment("--defer-format")
+    deployment = create_deployment()
     disks = [deployment.root / f"blobs-{index}" for index in range(3)]
     deployment.plan_directories(disks)
     deployment.start_service().stop_nodes("aggregator")

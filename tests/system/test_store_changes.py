@@ -1,8 +1,10 @@
 """Stores are moved, added and removed, in any order."""
 
+import json
 import resource
 import shutil
 import signal
+import struct
 
 import pytest
 
@@ -224,3 +226,38 @@ def test_a_silent_store_is_removed_after_a_recovery(create_deployment):
     deployment.run_admin("remove-store", "store-1", timeout_seconds=90)
     deployment.wait_for_stores(["store-0", "store-2", "store-3"])
     deployment.assert_published(cohort)
+
+
+@pytest.mark.parametrize("content", ["model", "gap_result"])
+def test_a_silent_store_with_the_only_copy_is_not_removed(create_deployment, content):
+    """store-2 misses the write, store-1 loses its disk, and store-0 is unreachable."""
+    options = ["--models"] if content == "model" else []
+    deployment = create_deployment(*options, backend="cluster").start_service()
+    snapshot = deployment.save_ledger()
+    deployment.stop_nodes("store-2")
+    if content == "model":
+        header = json.dumps({"w": {"dtype": "F32", "shape": [8], "data_offsets": [0, 32]}}).encode()
+        model = deployment.root / "model.safetensors"
+        model.write_bytes(struct.pack("<Q", len(header)) + header + bytes(32))
+        key = deployment.directory / "authority/trainer.key"
+        deployment.run_client("publish-model", model, "--round", 1, "--trainer-key", key)
+    else:
+        deployment.abort_round()
+        deployment.stop_nodes("enclave")
+        deployment.erase_data("enclave")
+        deployment.lose_ledger(snapshot)
+        deployment.start_nodes("enclave", "store")
+        deployment.run("recover", deployment.directory)
+    deployment.stop_nodes("aggregator", "store-1")
+    deployment.erase_data("store-1")
+    deployment.start_nodes("store")
+    deployment.run_admin("set-store", "store-1", "--format")
+    deployment.add_store()
+    deployment.stop_nodes("store-0")
+    deployment.expect_refusal("remove-store store-0", "--accept-lost-results")
+
+    deployment.start_nodes("store-0")
+    deployment.run_admin("repair")
+    deployment.stop_nodes("store-0")
+    deployment.run_admin("remove-store", "store-0")
+    assert list(deployment.get_disk("store-1").glob("results/1/*"))

@@ -97,6 +97,10 @@ pub enum AdminError {
     )]
     ResultsMissing { id: StoreId, round: RoundNumber },
     #[error(
+        "a store was formatted, and `onesum repair` has not completed since, so {0} may have the only copy of a model or of a result in a gap; start {0} on its disk, or pass --accept-lost-results"
+    )]
+    ArchiveUnrepaired(StoreId),
+    #[error(
         "the new endpoints lack {0}, which this command uses; run it with a config that names only endpoints that remain"
     )]
     OwnEndpointDropped(String),

@@ -21,6 +21,7 @@ mod repair;
 mod revocations;
 mod rounds;
 mod stores;
+mod unrepaired;
 mod verified_ledger;
 
 pub use activation::ActivationOptions;

@@ -58,6 +58,9 @@ impl VerifiedLedger<'_> {
         planned_blobs.list(RESULTS).await?;
         if must_check {
             self.require_complete_archive(&planned_blobs, id).await?;
+            if !planned_blobs.read_listing(RESULTS).await?.is_complete {
+                self.require_repaired_archive(id).await?;
+            }
         }
 
         self.change_map(start_removal).await?;
@@ -73,6 +76,7 @@ impl VerifiedLedger<'_> {
             remaining.finish_removal(id)?;
             let stores = StoreSet::open(&remaining, opener.clone(), StoreOptions::default())?;
             (self.require_complete_archive(&BlobStore::new(stores), id)).await?;
+            self.require_repaired_archive(id).await?;
         }
         let finish_removal = |map: &mut ClusterMap| match is_removed(map) {
             true => Ok(()),
@@ -82,6 +86,18 @@ impl VerifiedLedger<'_> {
         };
         self.change_map(finish_removal).await?;
         Ok(report)
+    }
+
+    /// Fails if store `id` may have the last copy of a file that the ledger does not name.
+    async fn require_repaired_archive(&self, id: StoreId) -> Result<()> {
+        let head = self.read_head().await?;
+        let (task, pending_round) = (&head.trust.task, head.pending_round());
+        let has_gap = task.count_rounds_before(pending_round) + 1 < pending_round.0;
+        let has_unnamed_files = has_gap || head.trust.has_models != Some(false);
+        match has_unnamed_files && self.admin.read_unrepaired_version().await?.is_some() {
+            true => Err(AdminError::ArchiveUnrepaired(id)),
+            false => Ok(()),
+        }
     }
 
     /// Fails if `blobs` lacks the certificate or a retained file of a finished round. Even a store

@@ -27,6 +27,7 @@ impl VerifiedLedger<'_> {
     /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
     /// gives each blob of an unfinished round its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
+        let unrepaired_version = self.admin.read_unrepaired_version().await?;
         let (head, blobs) = (self.fetch_head().await?, self.admin.get_blobs());
         let pending_round = head.pending_round();
         // The stores are ahead of a ledger that was lost or rolled back.
@@ -41,6 +42,9 @@ impl VerifiedLedger<'_> {
             };
             total.copied_count += report.copied_count;
             total.failed_count += report.failed_count;
+            total.unreachable_draining_store = total
+                .unreachable_draining_store
+                .or(report.unreachable_draining_store);
             total
                 .unreachable_backends
                 .extend(report.unreachable_backends);
@@ -55,6 +59,12 @@ impl VerifiedLedger<'_> {
         names.retain(|name| failures.iter().all(|failure| failure.name != *name));
         total.unreachable_backends =
             (failures.iter().map(ToString::to_string).chain(names)).collect();
+        if let Some(version) = unrepaired_version
+            && total.is_complete()
+            && total.unreachable_draining_store.is_none()
+        {
+            self.admin.record_repair(version).await?;
+        }
         Ok(total)
     }
 

@@ -151,7 +151,15 @@ impl VerifiedLedger<'_> {
             };
             target.write_label(new_label, condition).await?;
         }
-        self.change_map(apply_change).await
+        let record_format = async || match change.is_formatted && old.is_archive {
+            true => self.admin.record_unrepaired_store().await,
+            false => Ok(()),
+        };
+        // The first record outlasts a crash. The second outlasts a repair that used the earlier map.
+        record_format().await?;
+        let map = self.change_map(apply_change).await?;
+        record_format().await?;
+        Ok(map)
     }
 }
 
