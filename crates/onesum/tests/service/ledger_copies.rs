@@ -161,9 +161,9 @@ async fn model_assignment_survives_the_loss_of_the_ledger_and_all_stores() {
 async fn no_command_changes_a_ledger_that_two_replicas_confirm() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&ENCLAVES[2..]);
-    expect_commands_to_fail(&service, 0, "three enclave replicas");
+    expect_commands_to_fail(&service, 0, "a quorum of enclave replicas");
     let output = service.run_operator_command("restore");
-    assert!(output.contains("three enclave replicas"), "{output}");
+    assert!(output.contains("a quorum of enclave replicas"), "{output}");
     service.start_nodes().await;
     service.fill_round(1, 1).await;
 }

@@ -369,7 +369,7 @@ async fn server_that_sends_one_device_another_model_gets_no_sum_with_that_device
             let error = release_key(round, phones).await.map(drop).unwrap_err();
             let expected = match phones.len() {
                 1 => "a release needs 1000",
-                _ => "does not match this entry, round and model",
+                _ => "the batch belongs to another round or model",
             };
             assert!(error.to_string().contains(expected), "{error}");
         }
