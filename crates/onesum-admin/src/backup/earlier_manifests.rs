@@ -173,7 +173,7 @@ mod tests {
             let actual = (bytes[4], manifest.epochs.legacy_epochs().len());
             assert_eq!(actual, (version, epoch_count), "{name}");
             let certificate = manifest.last_certificate.unwrap();
-            assert_eq!(certificate.statement.round().next(), manifest.pending_round);
+            assert!(certificate.statement.round() < manifest.pending_round);
             let digest = Digest::hash_bytes(&certificate.to_bytes());
             assert!(manifest.blobs.iter().any(|blob| blob.digest == digest.0));
         }

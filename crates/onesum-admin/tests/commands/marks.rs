@@ -43,9 +43,9 @@ async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before
         deployment.enclave.replicas[0].wipe();
         let quorum = deployment.enclave.connect();
         while !quorum.probe_replicas().await.iter().all(Result::is_ok) {}
-        gates[1..3]
-            .iter()
-            .for_each(|gate| drop(gate.send_replace(true)));
+        for gate in &gates[1..3] {
+            gate.send_replace(true);
+        }
     };
     let ledger = admin.verify_ledger().await.unwrap();
     let (result, ()) = tokio::join!(ledger.configure(change), replace_disk);
