@@ -41,6 +41,15 @@ round's version, not always 1. The documents now also define the largest `noise_
 link, and two fields of layouts.json. The Rust parser accepted `owner_keys = []` in a version 1 trust file, against the
 documents; it now refuses it.
 
+## Version 3
+
+This part is weaker evidence: its author had worked on the Rust code. The checks of a result, and those of an upload in the tests, follow
+spec/upload-format-3.md, which writing them made more explicit about the claim. The message checks were matched to spec/protocol.md
+before they first ran, and then gave the first failing check of every case of a chain, an entry, a result and a proof of fraud.
+Someone who has not read the Rust code should still implement both pages.
+
+The tests no longer prepare uploads, which would need X-Wing and a prover in Python. They check the vectors' uploads instead.
+
 ## Speed
 
 The standard library has no BLAKE3, AES or elliptic curve. A dependency would be faster, but common Ed25519 libraries

@@ -1,4 +1,4 @@
-"""A second implementation of onesum's full audit, written from docs/protocol.md alone.
+"""A second implementation of onesum's full audit. It shares no code with the first.
 
 It handles only public values, so none of it runs in constant time.
 """

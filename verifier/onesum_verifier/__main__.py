@@ -5,8 +5,9 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
+from .audit import verify_fraud_proof
 from .bundle import audit_bundle, read_file
-from .errors import VerificationError
+from .errors import VerificationError, require
 from .messages import Aborted
 from .trust import parse_trust
 
@@ -14,12 +15,20 @@ EXIT_PUBLISHED = 0
 EXIT_FAILED = 1
 EXIT_ABORTED = 3
 
+# It holds a chain, the index of the largest layout, and one row.
+MAX_PROOF_BYTES = 4 << 20
+
 
 def main(arguments: Sequence[str] | None = None) -> int:
     """Audits the bundle that `arguments` name, prints the result and returns the exit code."""
     options = _build_parser().parse_args(arguments)
     try:
         trust = parse_trust(read_file(options.trust))
+        if options.bundle.is_file():
+            require(options.receipt is None, "file", "--receipt needs a bundle's directory")
+            outcome, fraud = verify_fraud_proof(trust, read_file(options.bundle, MAX_PROOF_BYTES))
+            print(f"round {outcome.descriptor.round}: fraud confirmed; {fraud.detail}")
+            return EXIT_PUBLISHED
         receipt = read_file(options.receipt) if options.receipt else None
         outcome = audit_bundle(options.bundle, trust, receipt)
     except (VerificationError, OSError) as error:
@@ -44,10 +53,13 @@ def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="python -m onesum_verifier",
         description="Audit a result bundle offline.",
-        epilog="Exit codes: 0 published, 1 failed, 2 usage error, 3 aborted.",
+        epilog="Exit codes: 0 published or fraud confirmed, 1 failed, 2 usage error, 3 aborted.",
     )
     parser.add_argument(
-        "bundle", type=Path, metavar="BUNDLE", help="a directory that `onesum result` wrote"
+        "bundle",
+        type=Path,
+        metavar="BUNDLE",
+        help="a directory that `onesum result` wrote, or a proof of fraud",
     )
     parser.add_argument(
         "--trust", type=Path, metavar="FILE", required=True, help="the task's trust file"

@@ -1,65 +1,80 @@
-"""The four parts of docs/protocol.md#verifying-a-result, with their checks in that order.
+"""The four parts of spec/protocol.md#verifying-a-result, with their checks in that order.
 
 `task` is that of the latest epoch. Parts 2 to 4 take an `Outcome` that `verify_outcome` returned.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
-from .blake3 import hash_bytes
+from . import links
+from .blake3 import derive_key, hash_bytes
+from .codec import Reader, decode_document
 from .curve import GROUP_ORDER
 from .ed25519 import is_valid_signature
 from .entries import EntryContext, verify_entries
 from .errors import VerificationError, require
-from .layout import select_layout
+from .layout_v2 import select_layout
 from .mask import Round
 from .merkle import compute_root, is_valid_path
 from .messages import (
     Aborted,
     AbortReason,
+    Certificate,
     Descriptor,
     Entry,
     Outcome,
     PublishedV1,
+    PublishedV3,
     Receipt,
     decode_inclusion_proof,
     decode_member_list,
     decode_outcome,
     decode_receipt,
+    read_certificate,
+    read_outcome,
 )
-from .result import verify_result, verify_result_v1
+from .result import Certified, FraudError, find_fraud, verify_rows
 from .ristretto import decode_element
-from .trust import REPLICA_COUNT, Task, Trust
+from .stored_result import verify_result, verify_result_v1
+from .task import LinkKind, Task
+from .trust import REPLICA_COUNTS, Trust
+from .votes import compute_quorum_size, verify_votes
+
+_RESULT_HEADER = b"1SRS\1"
+_ABORTED = "the round was aborted, so it has no sum"
+_UNCERTIFIED = "the sum is not the one that the outcome certifies"
 
 
 def verify_certificate(
-    task: Task, descriptor: Descriptor, digest: bytes, votes: Sequence[tuple[int, bytes]]
+    task: Task, descriptor: Descriptor, digest: bytes, certificate: Certificate[object]
 ) -> None:
-    """Runs the check `certificate` on the statement that has `descriptor` and `digest`."""
-    task = task.get_round_task(descriptor.round)
+    """Runs the check `certificate` on the statement that has `descriptor` and `digest`, and ends its round."""
+    round_task, voting_keys = task.get_round_task(descriptor.round), task.voting_keys
     require(
-        descriptor.task_digest == task.digest,
+        descriptor.task_digest == round_task.digest,
         "certificate",
-        f"it is for task {descriptor.task_digest.hex()}; the trust file has {task.digest.hex()}",
+        f"it is for task {descriptor.task_digest.hex()}; the trust file has {round_task.digest.hex()}",
     )
-    indexes = [replica_index for replica_index, _ in votes]
-    require(
-        indexes == sorted(set(indexes)) and indexes[-1] < REPLICA_COUNT,
-        "certificate",
-        f"replica indexes {indexes} are not strictly ascending and below {REPLICA_COUNT}",
-    )
-    for replica_index, signature in votes:
+    if certificate.link_digest:
+        voting_keys = _find_voting_keys(task, certificate.link_digest, descriptor.round)
+        digest = derive_key("onesum v3 linked statement", certificate.link_digest + digest)
+        replica_count = len(round_task.links[-1].roster.voting_keys) if round_task.links else 0
         require(
-            is_valid_signature(task.voting_keys[replica_index], digest, signature),
+            descriptor.spec_digest == task.spec_digest
+            and replica_count >= descriptor.seed_count in REPLICA_COUNTS,
             "certificate",
-            f"the vote of replica {replica_index} does not verify",
+            "its spec_digest or seed_count is not that of the task",
         )
+    quorum_size = compute_quorum_size(len(voting_keys))
+    verify_votes(
+        certificate.votes, digest, dict(enumerate(voting_keys)), quorum_size, "certificate"
+    )
 
 
 def verify_outcome(
     task: Task, document: bytes, expected_round: int, previous_document: bytes | None
 ) -> Outcome:
     """Part 1. Without `previous_document`, the chain is checked only where it starts."""
-    outcome = _decode_certified_outcome(task, document)
+    outcome = _verify_certified_outcome(task, decode_outcome(document))
     round_number = outcome.descriptor.round
     require(
         round_number == expected_round,
@@ -67,36 +82,53 @@ def verify_outcome(
         f"the outcome is for round {round_number}; expected {expected_round}",
     )
     task = task.get_round_task(round_number)
-    minimum = 0 if isinstance(outcome.verdict, Aborted) else task.min_member_count
-    maximum = task.parameters.max_clients
-    require(
-        minimum <= outcome.members.count <= maximum,
-        "member_count",
-        f"the outcome has {outcome.members.count} members; expected {minimum} to {maximum}",
-    )
-    if isinstance(outcome.verdict, Aborted) and outcome.version == 2:
-        _verify_released_set(task, outcome, outcome.verdict)
+    _verify_member_counts(task, outcome)
     if round_number == 1:
         require(outcome.previous_digest == bytes(32), "chain", "round 1 has a previous_digest")
         return outcome
     if epoch := task.find_started_epoch(round_number):
-        is_linked = outcome.previous_digest == epoch.digest
-        require(is_linked, "chain", "the first outcome of an epoch does not name that epoch")
+        is_linked = outcome.previous_digest == epoch.first_previous_digest
+        require(is_linked, "chain", "the first outcome of an epoch does not name its predecessor")
     if previous_document is not None:
         _verify_chain(task, outcome, previous_document)
     return outcome
+
+
+def verify_fraud_proof(trust: Trust, document: bytes) -> tuple[Outcome, FraudError]:
+    """Returns the outcome that a proof of fraud accuses, and its defect."""
+
+    def read_proof(reader: Reader) -> tuple[links.Chain, Certificate[Outcome], bytes]:
+        chain = links.read_chain(reader)
+        reader.version = reader.read_integer(1)
+        reader.require(reader.version == 3, f"has an outcome of version {reader.version}")
+        certificate = read_certificate(reader, read_outcome)
+        return chain, certificate, reader.read_bytes(reader.read_integer(4))
+
+    chain, certificate, evidence = decode_document(document, b"1SFP", "the proof", read_proof)
+    task = links.verify_chain(trust, chain).task
+    outcome = _verify_certified_outcome(task, certificate)
+    _verify_member_counts(task, outcome)
+    if not isinstance(outcome.verdict, PublishedV3):
+        raise VerificationError("sum_digest", _ABORTED)
+    if fraud := find_fraud(task.layout, _describe_result(outcome, outcome.verdict), evidence):
+        return outcome, fraud
+    raise VerificationError("fraud", "the proof shows no wrong row in its outcome")
 
 
 def verify_sum(task: Task, outcome: Outcome, document: bytes) -> list[int]:
     """Part 2. Returns the verified sum of the result file."""
     published = outcome.verdict
     if isinstance(published, Aborted):
-        raise VerificationError("sum_digest", "the round was aborted, so it has no sum")
-    require(
-        hash_bytes(document) == published.sum_digest,
-        "sum_digest",
-        "the sum is not the one that the outcome certifies",
-    )
+        raise VerificationError("sum_digest", _ABORTED)
+    is_certified = hash_bytes(document) == published.sum_digest
+    if isinstance(published, PublishedV3):
+        # The rows come first, so that a false `sum_digest` cannot hide a wrong row.
+        require(document.startswith(_RESULT_HEADER), "sum_digest", _UNCERTIFIED)
+        rows = document.removeprefix(_RESULT_HEADER)
+        values = verify_rows(task.layout, _describe_result(outcome, published), rows)
+        require(is_certified, "sum_digest", _UNCERTIFIED)
+        return values
+    require(is_certified, "sum_digest", _UNCERTIFIED)
     require(
         decode_element(published.commitment_sum) is not None,
         "opening_encoding",
@@ -126,7 +158,8 @@ def verify_member_list(task: Task, outcome: Outcome, document: bytes) -> list[En
     commitment_sum = verify_entries(context, entries)
     if not isinstance(outcome.verdict, Aborted):
         require(
-            commitment_sum == outcome.verdict.commitment_sum,
+            isinstance(outcome.verdict, PublishedV3)
+            or commitment_sum == outcome.verdict.commitment_sum,
             "commitment_sum",
             "the entries' commitments do not add up to the certified commitment_sum",
         )
@@ -195,6 +228,41 @@ def verify_receipted_entry(
     )
 
 
+def _verify_member_counts(task: Task, outcome: Outcome) -> None:
+    minimum = 0 if isinstance(outcome.verdict, Aborted) else task.min_member_count
+    maximum = task.parameters.max_clients
+    require(
+        minimum <= outcome.members.count <= maximum,
+        "member_count",
+        f"the outcome has {outcome.members.count} members; expected {minimum} to {maximum}",
+    )
+    if isinstance(outcome.verdict, Aborted) and outcome.version >= 2:
+        _verify_released_set(task, outcome, outcome.verdict)
+
+
+def _find_voting_keys(task: Task, link_digest: bytes, round_number: int) -> list[bytes]:
+    """Returns the keys of the link with `link_digest`, if that is the last link of `round_number`."""
+    for link, successor in zip(task.links, [*task.links[1:], None], strict=False):
+        if link.digest == link_digest:
+            has_ended = (
+                successor is not None
+                and successor.kind is LinkKind.ROSTER_CHANGE
+                and successor.boundaries[task.digest].first_round <= round_number
+            )
+            require(
+                link.boundaries[task.digest].first_round <= round_number in link.rounds
+                and not has_ended,
+                "certificate",
+                f"round {round_number} does not belong to the link that it names",
+            )
+            return link.roster.voting_keys
+    raise VerificationError("certificate", "it names a link that the chain lacks")
+
+
+def _describe_result(outcome: Outcome, published: PublishedV3) -> Certified:
+    return Certified(outcome.members.count, published.row_sums_digest, published.rows_digest)
+
+
 def _build_entry_context(task: Task, outcome: Outcome) -> EntryContext:
     descriptor = outcome.descriptor
     return EntryContext(task.get_round_task(descriptor.round), descriptor, outcome.model_digest)
@@ -214,10 +282,9 @@ def _verify_released_set(task: Task, outcome: Outcome, aborted: Aborted) -> None
         )
 
 
-def _decode_certified_outcome(task: Task, document: bytes) -> Outcome:
-    certificate = decode_outcome(document)
+def _verify_certified_outcome(task: Task, certificate: Certificate[Outcome]) -> Outcome:
     outcome = certificate.statement
-    verify_certificate(task, outcome.descriptor, outcome.digest, certificate.votes)
+    verify_certificate(task, outcome.descriptor, outcome.digest, certificate)
     version = task.get_round_task(outcome.descriptor.round).version
     require(
         outcome.version == version,
@@ -229,16 +296,21 @@ def _decode_certified_outcome(task: Task, document: bytes) -> Outcome:
 
 def _verify_chain(task: Task, outcome: Outcome, previous_document: bytes) -> None:
     try:
-        previous = _decode_certified_outcome(task, previous_document)
+        previous = _verify_certified_outcome(task, decode_outcome(previous_document))
     except VerificationError as error:
         raise VerificationError("chain", f"the previous outcome fails {error}") from error
     previous_round = previous.descriptor.round
-    successor = (previous_round + 1, previous.digest)
     if epoch := task.find_started_epoch(outcome.descriptor.round):
-        is_in_gap = epoch.gap_start <= previous_round < epoch.first_round
-        is_linked = is_in_gap or successor == (epoch.gap_start, epoch.last_outcome_digest)
+        is_last = (
+            previous_round < epoch.boundary.gap_start
+            and previous.digest == epoch.boundary.last_outcome_digest
+        )
+        is_linked = is_last or task.is_in_gap(previous_round)
     else:
-        is_linked = successor == (outcome.descriptor.round, outcome.previous_digest)
+        is_linked = (previous_round + 1, previous.digest) == (
+            outcome.descriptor.round,
+            outcome.previous_digest,
+        )
     require(
         is_linked,
         "chain",

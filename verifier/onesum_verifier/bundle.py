@@ -1,16 +1,17 @@
-"""The full audit of a bundle directory (docs/protocol.md#bundle). Every read has a size limit."""
+"""The full audit of a bundle directory (spec/protocol.md#bundle). Every read has a size limit."""
 
 import json
 import stat
 from pathlib import Path
 
-from . import audit, epochs
+from . import audit, links
 from .codec import encode_sum
 from .errors import VerificationError, require
-from .layout import select_layout
-from .messages import ENTRY_BYTES, Outcome, PublishedV2
+from .layout_v2 import select_layout
+from .messages import MAX_ENTRY_BYTES, Outcome, PublishedV2, PublishedV3
 from .npy import MAX_HEADER_BYTES, decode_npy
-from .result import compute_opening_size_limit
+from .result import compute_index_size, compute_max_row_size
+from .stored_result import compute_opening_size_limit
 from .trust import Trust
 
 # The limit on a trust file, a manifest, an epoch chain, a certificate or a receipt.
@@ -23,7 +24,7 @@ def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None =
     """Runs the full audit, and returns the verified outcome, whether published or aborted."""
     version, round_number = _parse_manifest(read_file(directory / _MANIFEST))
     if (epochs_path := directory / "epochs.bin").exists():
-        trust = epochs.verify_chain(trust, epochs.decode_chain(read_file(epochs_path)))
+        trust = links.verify_chain(trust, links.decode_chain(read_file(epochs_path)))
     task = trust.task.get_round_task(round_number)
     has_previous = round_number > 1 and task.find_started_epoch(round_number) is None
     outcome = audit.verify_outcome(
@@ -47,11 +48,20 @@ def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None =
 
     # A sum beside an aborted outcome fails part 2, so that no unverified values can be loaded.
     sum_path, dimension = directory / "sum.npy", task.parameters.dimension
-    if outcome.abort_reason is None or sum_path.exists():
-        values = decode_npy(read_file(sum_path, MAX_HEADER_BYTES + 8 * dimension), dimension)
-        audit.verify_sum(task, outcome, encode_sum(values) + opening)
+    result_path = directory / "result.bin"
 
-    max_list_bytes = 9 + ENTRY_BYTES * task.parameters.max_clients
+    def read_values() -> list[int]:
+        return list(decode_npy(read_file(sum_path, MAX_HEADER_BYTES + 8 * dimension), dimension))
+
+    if isinstance(outcome.verdict, PublishedV3) or (version == 3 and result_path.exists()):
+        layout = task.layout
+        max_bytes = 5 + compute_index_size(layout) + layout.row_count * compute_max_row_size(layout)
+        values = audit.verify_sum(task, outcome, read_file(result_path, max_bytes))
+        require(read_values() == values, "file", f"{sum_path} differs from the certified sum")
+    elif outcome.abort_reason is None or sum_path.exists():
+        audit.verify_sum(task, outcome, encode_sum(read_values()) + opening)
+
+    max_list_bytes = 9 + MAX_ENTRY_BYTES * task.parameters.max_clients
     list_document = read_file(directory / "members.bin", max_list_bytes)
     members = audit.verify_member_list(task, outcome, list_document)
     if receipt_document is not None:
@@ -84,9 +94,9 @@ def _parse_manifest(content: bytes) -> tuple[int, int]:
     require(
         manifest.keys() == {"version", "round"}
         and all(type(value) is int for value in manifest.values())
-        and manifest["version"] in (1, 2)
+        and manifest["version"] in (1, 2, 3)
         and 1 <= manifest["round"] < 2**64,
         _MANIFEST,
-        'expected exactly {"version": 1 or 2, "round": N}, with an integer N from 1',
+        'expected exactly {"version": 1, 2 or 3, "round": N}, with an integer N from 1',
     )
     return manifest["version"], manifest["round"]

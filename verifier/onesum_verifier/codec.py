@@ -1,4 +1,4 @@
-"""The document encoding (docs/protocol.md#encoding) and the sum document."""
+"""The document encoding (spec/protocol.md#encoding) and the sum document."""
 
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -11,8 +11,8 @@ T = TypeVar("T")
 _VERSION = 1
 _SUM_MAGIC = b"1SSM"
 _SUM_HEADER_BYTES = 10
-# Only these documents have a version 2.
-_CERTIFICATE_MAGICS = (b"1SRL", b"1SOC")
+# The documents that have more than one version.
+_LATEST_VERSIONS = {b"1SOC": 3, b"1SRL": 2, b"1SEC": 2, b"1SEN": 2, b"1SIP": 2, b"1SML": 2}
 # This many values of any width fill a whole number of bytes.
 _GROUP_SIZE = 8
 
@@ -44,6 +44,10 @@ class Reader:
         """Reads `count` signed integers of `size` bytes each."""
         return [int.from_bytes(self.read_bytes(size), "little", signed=True) for _ in range(count)]
 
+    def read_list(self, read_item: Callable[[], T]) -> list[T]:
+        """Reads a `list`, whose items each take at least one byte."""
+        return [read_item() for _ in range(self.read_integer(4))]
+
     def read_tag(self, field: str, variant_count: int) -> int:
         """Reads a `u8` that is below `variant_count`."""
         tag = self.read_integer(1)
@@ -64,7 +68,7 @@ def decode_document(document: bytes, magic: bytes, name: str, read: Callable[[Re
     reader = Reader(document, name)
     actual_magic, reader.version = reader.read_bytes(4), reader.read_integer(1)
     reader.require(actual_magic == magic, f"has magic {actual_magic!r}; expected {magic!r}")
-    versions = [1, 2] if magic in _CERTIFICATE_MAGICS else [_VERSION]
+    versions = list(range(_VERSION, _LATEST_VERSIONS.get(magic, _VERSION) + 1))
     reader.require(
         reader.version in versions, f"has version {reader.version}; expected one of {versions}"
     )

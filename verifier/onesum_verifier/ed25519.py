@@ -1,4 +1,4 @@
-"""Ed25519 verification under ZIP-215 (docs/protocol.md#signatures)."""
+"""Ed25519 verification under ZIP-215 (spec/protocol.md#signatures)."""
 
 import hashlib
 import secrets

@@ -1,4 +1,4 @@
-"""The entry checks (docs/protocol.md#entry)."""
+"""The entry checks (spec/protocol.md#entry)."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,7 +9,8 @@ from .ed25519 import SignedDigest, are_valid_signatures, is_strong_key, is_valid
 from .errors import VerificationError, require
 from .messages import Descriptor, Entry
 from .ristretto import decode_element, encode_element
-from .trust import PARTS_PER_MILLION, Task
+from .task import Task
+from .trust import PARTS_PER_MILLION
 
 # Entries whose signatures are verified together. A failed batch is verified again one by one.
 _BATCH_SIZE = 256
@@ -31,7 +32,7 @@ class EntryContext:
     model_digest: bytes  # Empty in version 1.
 
     def compute_statement_digest(self, signed_bytes: bytes) -> bytes:
-        """Returns the digest of the `EntryStatement` for an entry's first 208 bytes."""
+        """Returns the digest of the `EntryStatement` for an entry's bytes before its signature."""
         statement = self.descriptor.digest + signed_bytes + self.model_digest
         return derive_key(f"onesum v{self.task.version} entry statement", statement)
 
@@ -55,7 +56,8 @@ def verify_entries(context: EntryContext, entries: Sequence[Entry]) -> bytes:
 
 
 def verify_entry(context: EntryContext, entry: Entry) -> Point:
-    """Runs every entry check in order, and returns the entry's commitment."""
+    """Runs every entry check in order, and returns the entry's commitment, or the identity in version 3."""
+    _verify_version(context, entry)
     credential, statement = _list_signatures(context, entry)
     require(is_valid_signature(*credential), "credential", "enrolment_key did not sign it")
     require(
@@ -81,12 +83,19 @@ def _list_signatures(context: EntryContext, entry: Entry) -> list[SignedDigest]:
     ]
 
 
+def _verify_version(context: EntryContext, entry: Entry) -> None:
+    is_of_version = (context.task.version == 3) == (not entry.commitment)
+    require(is_of_version, "entry_version", "it has the form of another version than its round")
+
+
 def _verify_fields(context: EntryContext, entry: Entry) -> Point:
     """Runs the entry checks that follow the two signatures, and returns the commitment."""
+    _verify_version(context, entry)
     require(is_strong_key(entry.device_key), "device_key", "it is not a strong Ed25519 key")
-    encapsulation = int.from_bytes(entry.encapsulation, "little")
+    encapsulation = int.from_bytes(entry.header_digest, "little")
     require(
-        encapsulation < P and encapsulation not in _SMALL_ORDER_ENCAPSULATIONS,
+        not entry.commitment
+        or (encapsulation < P and encapsulation not in _SMALL_ORDER_ENCAPSULATIONS),
         "encapsulation",
         "it is not a canonical X25519 point of large order",
     )
@@ -95,7 +104,7 @@ def _verify_fields(context: EntryContext, entry: Entry) -> Point:
         "selection",
         f"round {context.descriptor.round} does not select the device",
     )
-    commitment = decode_element(entry.commitment)
+    commitment = decode_element(entry.commitment) if entry.commitment else IDENTITY
     if commitment is None:
         raise VerificationError("commitment", "it is not a canonical ristretto255 element")
     return commitment

@@ -2,7 +2,7 @@
 
 
 class VerificationError(Exception):
-    """A failed check. `check` is its name in docs/protocol.md, or the kind of the bad file."""
+    """A failed check. `check` is its name in spec/protocol.md, or the kind of the bad file."""
 
     def __init__(self, check: str, detail: str) -> None:
         super().__init__(f"{check}: {detail}")

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from .blake3 import derive_key
-from .layout import Layout
+from .keystream import Keystream
+from .layout_v2 import Layout
 from .ring import (
     PRIMES,
     N,
@@ -36,7 +37,9 @@ class Round:
 
     def sample_polynomial(self, name: str, block_index: int, prime_index: int) -> list[int]:
         """Returns the evaluations of a_b or g_b."""
-        return sample_evaluations(f"onesum v2 {name}", self.digest, block_index, prime_index)
+        return sample_evaluations(
+            Keystream(f"onesum v2 {name}", self.digest, 10 * block_index + prime_index), prime_index
+        )
 
 
 def compute_digest(name: str, *parts: bytes) -> bytes:

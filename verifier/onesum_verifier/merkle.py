@@ -1,4 +1,4 @@
-"""The Merkle tree over entry digests (docs/protocol.md#member-list)."""
+"""The Merkle tree over entry digests (spec/protocol.md#member-list)."""
 
 from collections.abc import Sequence
 

@@ -1,132 +1,169 @@
-"""The result file (docs/protocol.md#result-file), and its checks from `decode` on."""
+"""The rows of a result and their checks (spec/upload-format-3.md#result)."""
 
+import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 
-from . import commitment_v1, mask
-from .codec import Reader, compute_signed_width, decode_document, decode_sum, split_result
-from .commitment import commit_fields
-from .errors import require
-from .layout import Layout, Parameters, ceil_divide
-from .messages import PublishedV1, PublishedV2
-from .ring import N
+from . import rice
+from .blake3 import derive_key
+from .commitment import derive_generator
+from .curve import GROUP_ORDER, IDENTITY, sum_multiples
+from .errors import VerificationError, require
+from .layout import Layout, ceil_root
+from .layout_v2 import ceil_divide
+from .ristretto import decode_element, encode_element
 
-_MAX_KEY_MAGNITUDE = 30_000_000
+_POINT_BYTES = 32
+_ENTRY_BYTES = 36
+_BLINDING_GENERATOR_INDEX = 2048
 
 
 @dataclass(frozen=True)
-class Opening:
-    padding: list[int]
-    noise: list[int]
-    key_sum: list[int]
-    hash_sum: list[int]
+class Certified:
+    """What an outcome certifies about its result."""
+
+    member_count: int
+    row_sums_digest: bytes
+    rows_digest: bytes
 
 
-def verify_result(
-    round: mask.Round, published: PublishedV2, member_count: int, content: bytes
-) -> list[int]:
-    """Returns the verified sum of a version 2 result file."""
-    layout, dimension = round.layout, round.layout.parameters.dimension
-    sum_document, opening_document = split_result(content, dimension)
-    values = decode_sum(sum_document, dimension)
-    opening = decode_document(
-        opening_document, b"1SOP", "the opening", lambda reader: _read_opening(reader, layout)
-    )
-    require(
-        mask.compute_key_digest(opening.key_sum) == published.key_digest,
-        "key_digest",
-        "the opening's key sum is not the one that the outcome certifies",
-    )
-    slots, half_range = values + opening.padding, 1 << (layout.parameters.slot_bits - 1)
-    _require_range(slots, -half_range, half_range - 1)
-    max_norm = layout.compute_max_noise_norm(member_count)
-    require(
-        sum(value * value for value in opening.noise) <= max_norm**2,
-        "noise_norm",
-        f"the norm of the noise exceeds {max_norm}",
-    )
-    max_norm = layout.compute_max_sum_norm(member_count)
-    require(
-        sum(value * value for value in slots) <= max_norm**2,
-        "sum_norm",
-        f"the norm of the sum exceeds {max_norm}, which {member_count} valid uploads cannot reach",
-    )
-    require(
-        max(opening.hash_sum) < member_count << 32,
-        "hash_range",
-        f"h_sum has the value {max(opening.hash_sum)}; expected less than {member_count} * 2^32",
-    )
-    require(
-        commit_fields(opening.hash_sum, layout.hash_field_bits) == published.commitment_sum,
-        "opening",
-        "h_sum does not open commitment_sum",
-    )
-    masked_sum = mask.apply_mask(round, opening.key_sum, slots, opening.noise)
-    hashes = zip(mask.hash_masked_vector(round, masked_sum), opening.hash_sum, strict=True)
-    require(
-        all((actual - committed) % 2**32 <= 2 * member_count for actual, committed in hashes),
-        "hash",
-        "the hash of the recomputed masked sum does not match h_sum",
-    )
-    require(
-        mask.compute_masked_sum_digest(round, masked_sum) == published.masked_sum_digest,
-        "masked_sum_digest",
-        "the recomputed masked sum is not the one that the outcome certifies",
-    )
-    return values
+class FraudError(VerificationError):
+    """The outcome certifies a wrong row."""
+
+    def __init__(self, row_index: int, defect: str) -> None:
+        super().__init__("row", f"row {row_index} of the certified result {defect}")
+        self.row_index = row_index
 
 
-def verify_result_v1(
-    parameters: Parameters, published: PublishedV1, member_count: int, content: bytes
-) -> list[int]:
-    """Returns the verified sum of a version 1 result file."""
-    values = decode_sum(content, parameters.dimension)
-    half_range = 1 << (parameters.value_bits - 1)
-    _require_range(values, -member_count * half_range, member_count * (half_range - 1))
-    layout = commitment_v1.Layout(len(values), parameters.value_bits, parameters.max_clients)
-    commitment = commitment_v1.compute_commitment(layout, values, published.blinding_sum)
-    require(
-        commitment == published.commitment_sum,
-        "opening",
-        "the sum and blinding_sum do not open commitment_sum",
-    )
-    return values
+@dataclass(frozen=True)
+class Row:
+    index: int
+    blinding: int
+    parts: list[list[int]]  # The row's columns of each of its runs.
 
 
-def compute_opening_size_limit(layout: Layout) -> int:
-    """Returns an upper bound on an opening document's size: no integer exceeds 8 bytes."""
-    padding_count = layout.slot_count - layout.parameters.dimension
-    return 6 + 8 * (padding_count + layout.coefficient_count + N + layout.hash_length)
+class ResultIndex:
+    """A certified index."""
 
-
-def _require_range(values: list[int], minimum: int, maximum: int) -> None:
-    for value in (min(values), max(values)):
+    def __init__(self, layout: Layout, certified: Certified, content: bytes) -> None:
+        points_size = _POINT_BYTES * layout.row_count
+        points, entries = content[:points_size], content[points_size:]
         require(
-            minimum <= value <= maximum,
-            "range",
-            f"the result has the value {value}; expected {minimum} to {maximum}",
+            len(content) == compute_index_size(layout)
+            and derive_key("onesum v3 row sums", points) == certified.row_sums_digest
+            and derive_key("onesum v3 rows", entries) == certified.rows_digest,
+            "sum_digest",
+            "the index is not the one that the outcome certifies",
         )
+        self._layout = layout
+        self._squared_bound = (3 * certified.member_count * layout.max_bound) ** 2
+        self._points = _split_bytes(points, _POINT_BYTES)
+        self._entries = _split_bytes(entries, _ENTRY_BYTES)
+        self.row_sizes = [int.from_bytes(entry[:4], "little") for entry in self._entries]
+        max_size = compute_max_row_size(layout)
+        for row_index, size in enumerate(self.row_sizes):
+            if size > max_size:
+                raise FraudError(row_index, f"has {size} bytes; the limit is {max_size}")
+
+    def decode_row(self, row_index: int, content: bytes) -> Row:
+        """Requires a row to be certified, and runs its checks 1 and 2."""
+        entry = len(content).to_bytes(4, "little") + derive_key("onesum v3 row", content)
+        is_certified = self._entries[row_index : row_index + 1] == [entry]
+        require(is_certified, "sum_digest", f"row {row_index} is not the certified one")
+        layout = self._layout
+        packed_index, part_index = divmod(row_index, layout.rows_per_run)
+        run_count = min(
+            layout.runs_per_packed_run, layout.run_count - packed_index * layout.runs_per_packed_run
+        )
+        column_count = min(layout.row_length, layout.run_length - part_index * layout.row_length)
+        row, rest = Row(row_index, int.from_bytes(content[:32], "little"), []), content[32:]
+        while len(row.parts) < run_count and (decoded := rice.decode_values(rest, column_count)):
+            row.parts.append(decoded[0])
+            rest = decoded[1]
+        if rest or len(row.parts) < run_count or row.blinding >= GROUP_ORDER:
+            raise FraudError(row_index, "has an invalid encoding")
+        if not all(map(self.is_bounded, row.parts)):
+            raise FraudError(row_index, "exceeds its range or its norm bound")
+        return row
+
+    def is_bounded(self, values: Sequence[int]) -> bool:
+        """Whether `values` can be part of a run of the sum."""
+        fits_slot = max(map(abs, values)).bit_length() < self._layout.commitment_slot_bits
+        return fits_slot and sum(value * value for value in values) <= self._squared_bound
+
+    def verify_openings(self, rows: Sequence[Row]) -> None:
+        """Runs check 3 on a random combination of `rows`, and bisects if that fails."""
+        if self._is_opening(rows):
+            return
+        if len(rows) == 1:
+            raise FraudError(rows[0].index, "does not open its summed commitment")
+        self.verify_openings(rows[: len(rows) // 2])
+        self.verify_openings(rows[len(rows) // 2 :])
+
+    def _is_opening(self, rows: Sequence[Row]) -> bool:
+        scalars, blinding, terms = [0] * self._layout.row_length, 0, []
+        for row in rows:
+            weight, point = 1 + secrets.randbits(128), decode_element(self._points[row.index])
+            if point is None:
+                return False
+            terms.append((-weight, point))
+            blinding += weight * row.blinding
+            for slot_index, part in enumerate(row.parts):
+                factor = weight << slot_index * self._layout.commitment_slot_bits
+                for column, value in enumerate(part):
+                    scalars[column] += factor * value
+        terms += [(scalar, derive_generator(column)) for column, scalar in enumerate(scalars)]
+        terms.append((blinding, derive_generator(_BLINDING_GENERATOR_INDEX)))
+        return encode_element(sum_multiples(terms)) == encode_element(IDENTITY)
 
 
-def _read_opening(reader: Reader, layout: Layout) -> Opening:
-    parameters, noise_size = layout.parameters, reader.read_integer(1)
-    max_norm = layout.compute_max_noise_norm(parameters.max_clients)
-    max_size = ceil_divide(compute_signed_width([max_norm]), 8)
-    reader.require(
-        1 <= noise_size <= max_size, f"has noise_size {noise_size}; expected 1 to {max_size}"
-    )
-    padding_count = layout.slot_count - parameters.dimension
-    opening = Opening(
-        padding=reader.read_signed_integers(padding_count, ceil_divide(parameters.slot_bits, 8)),
-        noise=reader.read_signed_integers(layout.coefficient_count, noise_size),
-        key_sum=reader.read_signed_integers(N, 4),
-        hash_sum=[reader.read_integer(8) for _ in range(layout.hash_length)],
-    )
-    reader.require(
-        noise_size == ceil_divide(compute_signed_width(opening.noise), 8),
-        f"has noise_size {noise_size}, which is not minimal",
-    )
-    reader.require(
-        max(map(abs, opening.key_sum)) <= _MAX_KEY_MAGNITUDE,
-        f"has a key sum coefficient of magnitude above {_MAX_KEY_MAGNITUDE}",
-    )
-    return opening
+def verify_rows(layout: Layout, certified: Certified, content: bytes) -> list[int]:
+    """The full check of an index and its rows. Returns the sum's values, and then its scalars."""
+    index_size = compute_index_size(layout)
+    index = ResultIndex(layout, certified, content[:index_size])
+    offsets = list(accumulate(index.row_sizes, initial=index_size))
+    require(len(content) == offsets[-1], "sum_digest", "the rows do not have their certified size")
+    rows = [
+        index.decode_row(i, content[offsets[i] : offsets[i + 1]]) for i in range(layout.row_count)
+    ]
+    index.verify_openings(rows)
+    runs: list[list[int]] = [[] for _ in range(layout.run_count)]
+    for row in rows:
+        first_index = row.index // layout.rows_per_run * layout.runs_per_packed_run
+        for run_index, part in enumerate(row.parts, first_index):
+            runs[run_index] += part
+    require(all(map(index.is_bounded, runs)), "run_norm", "a whole run exceeds its norm bound")
+    values = [value for run in runs for value in run[: layout.values_per_run]]
+    return values[: layout.shape.dimension] + runs[-1][: layout.shape.scalar_count]
+
+
+def find_fraud(layout: Layout, certified: Certified, proof: bytes) -> FraudError | None:
+    """Returns the defect that a proof of fraud shows, if it shows any."""
+    size = compute_index_size(layout)
+    if len(proof) < size + 4:
+        return None
+    try:
+        index = ResultIndex(layout, certified, proof[:size])
+        row_index = int.from_bytes(proof[size : size + 4], "little")
+        index.verify_openings([index.decode_row(row_index, proof[size + 4 :])])
+    except VerificationError as error:
+        return error if isinstance(error, FraudError) else None
+    return None
+
+
+def compute_index_size(layout: Layout) -> int:
+    """Returns the size of a result's index."""
+    return (_POINT_BYTES + _ENTRY_BYTES) * layout.row_count
+
+
+def compute_max_row_size(layout: Layout) -> int:
+    """Returns the limit of check 1."""
+    length = layout.row_length
+    max_sum = 2 * ceil_root(length) * layout.sum_bound
+    bit_count = min(length * (k + 1) + (max_sum >> k) for k in range(rice.MAX_PARAMETER + 1))
+    return 32 + layout.runs_per_packed_run * (1 + ceil_divide(bit_count, 8))
+
+
+def _split_bytes(content: bytes, size: int) -> list[bytes]:
+    return [content[offset : offset + size] for offset in range(0, len(content), size)]

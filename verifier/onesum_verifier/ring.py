@@ -18,12 +18,9 @@ _ROOTS = (238846, 65226, 10381, 10850, 157353, 16454, 23777, 62083, 96713, 2651)
 _LEVEL_SIZES = [1 << level for level in range(14)]
 
 
-def sample_evaluations(
-    label: str, material: bytes, block_index: int, prime_index: int
-) -> list[int]:
+def sample_evaluations(stream: Keystream, prime_index: int) -> list[int]:
     """Returns the evaluations of a public polynomial."""
-    prime, stream = PRIMES[prime_index], Keystream(label, material, 10 * block_index + prime_index)
-    evaluations = []
+    prime, evaluations = PRIMES[prime_index], []
     for sample in struct.unpack(f"<{N}I", stream.read_bytes(4 * N)):
         while sample >= 4 * prime:
             sample = stream.read_integer(4)

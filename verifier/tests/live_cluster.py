@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import socket
 import subprocess
 import time
 import urllib.error
@@ -18,7 +17,7 @@ from onesum_verifier.trust import Trust, parse_trust
 BINARY = Path(os.environ.get("ONESUM_BINARY", REPOSITORY / "target/debug/onesum")).resolve()
 TIMEOUT_SECONDS = 600
 
-# Unlike that of the protocol vectors, this layout has several slots and a hash of full length.
+# Unlike that of the protocol vectors, this layout has several runs and rows.
 _SCENARIO = """
 phone_count = 1020
 arrivals = { stampede_share = 1 }
@@ -55,20 +54,13 @@ def save_live_round(scratch_directory: Path, output_directory: Path) -> None:
         assert process.returncode == 0, process.stderr
         device_id = (bundle / "members.bin").read_bytes()[9:25].hex()
         path = f"rounds/{round_number}/updates/{device_id}"
-        receipt = send_request(url, parse_trust(trust.read_bytes()), path)
+        receipt = fetch_document(url, parse_trust(trust.read_bytes()), path)
         (output_directory / "receipt.bin").write_bytes(receipt)
 
 
-def send_request(
-    url: str,
-    trust: Trust,
-    path: str,
-    body: bytes | None = None,
-    headers: dict[str, str] | None = None,
-) -> bytes:
-    """Sends a GET, or a PUT of `body`, to a `path` of the task. Repeats it after `Retry-After`."""
-    task_url = f"{url.rstrip('/')}/v2/tasks/{trust.url_key.hex()}/{path}"
-    request = urllib.request.Request(task_url, body, headers or {}, method="PUT" if body else "GET")
+def fetch_document(url: str, trust: Trust, path: str) -> bytes:
+    """Sends a GET to a `path` of the task. Repeats it after `Retry-After`."""
+    request = f"{url.rstrip('/')}/v2/tasks/{trust.url_key.hex()}/{path}"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
@@ -104,17 +96,3 @@ def start_cluster(directory: Path) -> Iterator[str]:
             yield next(node["url"] for node in nodes if node["role"] == "aggregator")
         finally:
             process.terminate()
-
-
-@contextlib.contextmanager
-def reserve_base_port() -> Iterator[int]:
-    """Yields the first of 64 ports, under the lock that onesum's temporary clusters also take."""
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as lock:
-        for port in range(16_384, 32_768, 64):
-            try:
-                lock.bind(f"\0onesum-ports-{port}")
-            except OSError:
-                continue
-            yield port
-            return
-    raise OSError("every block of ports is reserved")

@@ -9,23 +9,25 @@ import tarfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 from live_cluster import TIMEOUT_SECONDS, run_onesum, save_live_round
 from vectors import (
     EPOCHS,
+    EPOCHS_V2,
     OPENING,
     PROTOCOL,
+    PROTOCOL_V2,
     REPOSITORY,
-    TRUST,
+    TRUST_V2,
     Case,
-    find_result,
+    find_case,
     get_bytes,
+    get_name,
     migrate_trust,
 )
 
-from onesum_verifier.layout import select_layout
-from onesum_verifier.ring import N
 from onesum_verifier.trust import parse_trust
 
 Edit = Callable[[bytes], bytes]
@@ -89,33 +91,54 @@ def encode_npy(data_type: str = "<i8", shape: str = "(7,)", version: int = 1) ->
     return b"\x93NUMPY" + bytes([version, 0]) + length + header + data
 
 
-def write_vector_bundle(directory: Path, case: Case) -> Inputs:
-    inputs = Inputs(directory)
+def write_vector_bundle(directory: Path, vectors: Case, case: Case) -> Inputs:
+    inputs, manifest = Inputs(directory), b'{"version": %d, "round": %d}'
     inputs.write_files(
         {
-            "trust.toml": PROTOCOL["trust"].encode(),
-            "bundle/bundle.json": b'{"version": 2, "round": %d}' % case["round"],
+            "trust.toml": vectors["trust"].encode(),
+            "bundle/bundle.json": manifest % (vectors["version"], case["round"]),
             "bundle/outcome.bin": get_bytes(case, "outcome"),
             "bundle/members.bin": get_bytes(case, "members"),
         }
     )
+    if "epochs" in vectors:
+        inputs.write_files({"bundle/epochs.bin": get_bytes(vectors, "epochs")})
     return inputs
 
 
+def write_published_bundle(directory: Path, vectors: Case) -> Inputs:
+    """Writes round 2 of `vectors`."""
+    case = find_case(vectors["results"], "audit of a published round")
+    inputs = write_vector_bundle(directory, vectors, case)
+    previous = get_bytes(find_case(vectors["results"], "first round"), "outcome")
+    inputs.write_files({"bundle/previous-outcome.bin": previous, "bundle/sum.npy": encode_npy()})
+    if vectors is PROTOCOL:
+        inputs.write_files({"bundle/result.bin": get_bytes(vectors["published"], "result")})
+    else:
+        inputs.write_files({"bundle/opening.bin": OPENING})
+    return inputs
+
+
+@pytest.fixture(params=[PROTOCOL_V2, PROTOCOL], ids=["v2", "v3"])
+def vectors(request: pytest.FixtureRequest) -> Any:
+    return request.param
+
+
 @pytest.fixture
-def aborted(tmp_path: Path) -> Inputs:
+def aborted(tmp_path: Path, vectors: Case) -> Inputs:
     """Round 1 of the test vectors."""
-    return write_vector_bundle(tmp_path, find_result("audit of three members"))
+    case = find_case(vectors["results"], "audit of three members")
+    return write_vector_bundle(tmp_path, vectors, case)
 
 
 @pytest.fixture
 def published(tmp_path: Path) -> Inputs:
-    """Round 2 of the test vectors."""
-    inputs = write_vector_bundle(tmp_path, find_result("audit of a published round"))
-    previous = get_bytes(find_result("first round"), "outcome")
-    inputs.write_files({"bundle/previous-outcome.bin": previous, "bundle/sum.npy": encode_npy()})
-    inputs.write_files({"bundle/opening.bin": OPENING})
-    return inputs
+    return write_published_bundle(tmp_path, PROTOCOL)
+
+
+@pytest.fixture
+def published_v2(tmp_path: Path) -> Inputs:
+    return write_published_bundle(tmp_path, PROTOCOL_V2)
 
 
 @pytest.fixture(params=["local", "cluster"])
@@ -147,25 +170,43 @@ def live(live_directory: Path, tmp_path: Path) -> Inputs:
 
 def test_live_round(live: Inputs) -> None:
     task = parse_trust((live.directory / "trust.toml").read_bytes()).task
-    assert select_layout(task.parameters).hash_length == N
+    assert task.layout.row_count > 1
     live.assert_audit(0, "the sum includes the receipted update")
 
 
 @pytest.mark.parametrize(
     ("name", "edit", "check"),
     [
-        ("bundle/sum.npy", flip_bit(-8), "sum_digest"),
-        ("bundle/opening.bin", flip_bit(-8), "sum_digest"),
-        ("bundle/members.bin", lambda content: content[:-272], "list"),
+        ("bundle/sum.npy", flip_bit(-8), "file"),
+        ("bundle/result.bin", flip_bit(-8), "sum_digest"),
+        ("bundle/result.bin", flip_bit(8), "sum_digest"),  # In the index.
+        ("bundle/members.bin", lambda content: content[:-240], "list"),
+        ("bundle/epochs.bin", flip_bit(-10), "link_votes"),
         ("bundle/outcome.bin", flip_bit(-10), "certificate"),
-        ("bundle/outcome.bin", flip_bit(250), "certificate"),  # In key_digest.
-        ("trust.toml", lambda _: PROTOCOL["trust"].encode(), "certificate"),
+        ("bundle/outcome.bin", flip_bit(250), "certificate"),  # In row_sums_digest.
+        ("trust.toml", lambda _: PROTOCOL["trust"].encode(), "link_previous"),
         ("receipt.bin", flip_bit(-10), "receipt_signature"),
     ],
 )
 def test_altered_live_round(live: Inputs, name: str, edit: Edit, check: str) -> None:
     live.edit_file(name, edit)
     live.assert_audit(1, f"{check}: ")
+
+
+@pytest.mark.parametrize("name", ["sum.npy", "opening.bin"])
+def test_altered_version_2_round(published_v2: Inputs, name: str) -> None:
+    published_v2.edit_file(f"bundle/{name}", flip_bit(-8))
+    published_v2.assert_audit(1, "sum_digest: ")
+
+
+@pytest.mark.parametrize("case", PROTOCOL["frauds"], ids=get_name)
+def test_fraud_proof(tmp_path: Path, case: Case) -> None:
+    (tmp_path / "bundle").write_bytes(get_bytes(case, "proof"))
+    (tmp_path / "trust.toml").write_text(PROTOCOL["trust"])
+    if check := case["failing_step"]:
+        Inputs(tmp_path).assert_audit(1, f"{check}: ")
+    else:
+        Inputs(tmp_path).assert_audit(0, "fraud confirmed")
 
 
 def test_version_1_round_under_its_own_trust_file(released: Inputs) -> None:
@@ -181,21 +222,33 @@ def test_version_1_round_under_a_migrated_trust_file(released: Inputs) -> None:
     released.assert_audit(1, "certificate: ")
 
 
-def test_round_of_a_later_epoch_under_the_first_trust_file(tmp_path: Path) -> None:
-    case = EPOCHS["results"][0]
-    inputs = write_vector_bundle(tmp_path, case)
+@pytest.mark.parametrize(
+    ("vectors", "epochs", "check"),
+    [(PROTOCOL_V2, EPOCHS_V2, "epoch_signature"), (PROTOCOL, EPOCHS, "link_votes")],
+    ids=["v2", "v3"],
+)
+def test_round_of_a_later_epoch_under_the_first_trust_file(
+    tmp_path: Path, vectors: Case, epochs: Case, check: str
+) -> None:
+    case = epochs["results"][0]
+    inputs = write_vector_bundle(tmp_path, vectors, case)
     inputs.write_files({"receipt.bin": get_bytes(case, "receipt")})
     inputs.assert_audit(1, "previous-outcome.bin: No such file")
-    for chain in [get_bytes(EPOCHS, "chain"), get_bytes(case, "epochs")]:
-        inputs.write_files({"bundle/epochs.bin": chain})
-        inputs.assert_audit(3, "round 1000001, with 1 members, was aborted")
+    aborted = (3, f"round {case['round']}, with 1 members, was aborted")
+    inputs.write_files({"bundle/epochs.bin": get_bytes(epochs, "chain")})
+    # The whole chain of version 3 gives this round to a later roster.
+    inputs.assert_audit(*((1, "certificate: ") if vectors is PROTOCOL else aborted))
+    inputs.write_files({"bundle/epochs.bin": get_bytes(case, "epochs")})
+    inputs.assert_audit(*aborted)
     inputs.edit_file("bundle/epochs.bin", flip_bit(-10))
-    inputs.assert_audit(1, "epoch_signature: ")
+    inputs.assert_audit(1, f"{check}: ")
 
 
-def test_round_in_a_gap_keeps_its_certificate(published: Inputs) -> None:
-    published.write_files({"bundle/epochs.bin": get_bytes(EPOCHS, "chain")})
-    published.assert_audit(0, "round 2, with 1000 members, published")
+def test_round_in_a_gap_keeps_its_certificate(tmp_path: Path, vectors: Case) -> None:
+    inputs = write_published_bundle(tmp_path, vectors)
+    chain = get_bytes(EPOCHS if vectors is PROTOCOL else EPOCHS_V2, "chain")
+    inputs.write_files({"bundle/epochs.bin": chain})
+    inputs.assert_audit(0, "round 2, with 1000 members, published")
 
 
 def test_opening_of_an_aborted_round_is_rejected(aborted: Inputs) -> None:
@@ -207,10 +260,10 @@ def test_aborted_round(aborted: Inputs) -> None:
     aborted.assert_audit(3, "round 1, with 3 members, was aborted: too_few_members")
 
 
-def test_omitted_receipt_fails_an_aborted_round(tmp_path: Path) -> None:
-    inputs = write_vector_bundle(tmp_path, find_result("receipted device is not listed"))
-    receipt = get_bytes(find_result("receipted device is not listed"), "receipt")
-    inputs.write_files({"receipt.bin": receipt})
+def test_omitted_receipt_fails_an_aborted_round(tmp_path: Path, vectors: Case) -> None:
+    case = find_case(vectors["results"], "receipted device is not listed")
+    inputs = write_vector_bundle(tmp_path, vectors, case)
+    inputs.write_files({"receipt.bin": get_bytes(case, "receipt")})
     inputs.assert_audit(1, "receipted_entry: ")
 
 
@@ -242,18 +295,19 @@ def test_byte_order_mark_and_crlf(aborted: Inputs, name: str) -> None:
 
 
 def test_uppercase_hexadecimal(aborted: Inputs) -> None:
-    key = TRUST.task.enrolment_key.hex().encode()
+    key = TRUST_V2.task.enrolment_key.hex().encode()
     aborted.edit_file("trust.toml", replace_bytes(key, key.upper()))
     aborted.assert_audit(3, "was aborted")
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["bundle.json", "outcome.bin", "previous-outcome.bin", "members.bin", "sum.npy", "opening.bin"],
-)
-def test_missing_file(published: Inputs, name: str) -> None:
-    (published.directory / "bundle" / name).unlink()
-    published.assert_audit(1, f"{name}: No such file")
+def test_missing_file(tmp_path: Path, vectors: Case) -> None:
+    inputs = write_published_bundle(tmp_path, vectors)
+    for path in sorted((tmp_path / "bundle").iterdir()):
+        content = path.read_bytes()
+        path.unlink()
+        message = "certificate: " if path.name == "epochs.bin" else f"{path.name}: No such file"
+        inputs.assert_audit(1, message)
+        path.write_bytes(content)
 
 
 def test_fifo_does_not_block(aborted: Inputs) -> None:
@@ -268,7 +322,7 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
         "round: the outcome is for round 2; expected 3": replace_bytes(b"2}", b"3}"),
         "it is not JSON: Expecting": lambda _: b"",
         "it is not JSON: maximum recursion": lambda _: b"[" * 100_000,
-        "bundle.json: expected exactly": replace_bytes(b"2,", b"3,"),
+        "bundle.json: expected exactly": replace_bytes(b"2,", b"4,"),
         "the outcome has version 2": replace_bytes(b"2,", b"1,"),
         "expected exactly": replace_bytes(b"}", b', "extra": 1}'),
         'round": N': replace_bytes(b"{", b'{"round": 5, '),
@@ -277,7 +331,7 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
     },
     "bundle/outcome.bin": {
         "the outcome is truncated": lambda content: content[:-1],
-        "the outcome has version 3": flip_bit(4),
+        "the outcome has version 4": replace_bytes(b"1SOC\2", b"1SOC\4"),
         "exceeds 1048576 bytes": lambda content: content + bytes(1 << 20),
     },
     "bundle/previous-outcome.bin": {
@@ -299,11 +353,11 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
     },
     "trust.toml": {
         "not TOML": lambda _: b"\xff",
-        "version must be an integer from 1 to 2": replace_bytes(b"version = 2", b"version = 3"),
+        "version must be an integer from 1 to 3": replace_bytes(b"version = 2", b"version = 4"),
         "unknown keys ['first_round'": replace_bytes(b"version = 2", b"version = 1"),
         "url_key must be a string of 32": replace_bytes(b'url_key = "', b'url_key = "00'),
         "owner_keys must be distinct": replace_bytes(
-            TRUST.owner_keys[0].hex().encode(), TRUST.owner_keys[1].hex().encode()
+            TRUST_V2.owner_keys[0].hex().encode(), TRUST_V2.owner_keys[1].hex().encode()
         ),
         "min_member_count must be": replace_bytes(b"count = 1000", b"count = 999"),
         "norm_bound must be": lambda content: content + b"norm_bound = 0\n",
@@ -314,9 +368,9 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
         "max_clients must be an integer": replace_bytes(b"65535", b"999"),
         "64 hexadecimal digits": replace_bytes(b'enrolment_key = "', b'enrolment_key = "0'),
         "voting_keys must list 4": replace_bytes(b"voting_keys = [", b'voting_keys = ["",'),
-        "not a strong": replace_bytes(TRUST.receipt_keys[0].hex().encode(), b"00" * 32),
-        "five distinct keys": replace_bytes(
-            TRUST.task.enrolment_key.hex().encode(), TRUST.task.voting_keys[0].hex().encode()
+        "not a strong": replace_bytes(TRUST_V2.receipt_keys[0].hex().encode(), b"00" * 32),
+        "voting_keys must be distinct": replace_bytes(
+            TRUST_V2.task.enrolment_key.hex().encode(), TRUST_V2.task.voting_keys[0].hex().encode()
         ),
     },
 }
@@ -326,6 +380,21 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
     ("name", "message"),
     [(name, message) for name, edits in MALFORMED_FILES.items() for message in edits],
 )
-def test_malformed_file(published: Inputs, name: str, message: str) -> None:
-    published.edit_file(name, MALFORMED_FILES[name][message])
+def test_malformed_file(published_v2: Inputs, name: str, message: str) -> None:
+    published_v2.edit_file(name, MALFORMED_FILES[name][message])
+    published_v2.assert_audit(1, message)
+
+
+@pytest.mark.parametrize(
+    ("name", "edit", "message"),
+    [
+        ("bundle/result.bin", lambda content: content[:-1], "sum_digest: "),
+        ("bundle/result.bin", lambda content: content * 1000, "result.bin exceeds"),
+        ("bundle/epochs.bin", lambda content: content[:-1], "the epoch chain is truncated"),
+        ("trust.toml", replace_bytes(b'"integers"', b'"complex"'), "value_type"),
+        ("trust.toml", replace_bytes(b'value_type = "integers"', b""), "value_type is missing"),
+    ],
+)
+def test_malformed_version_3_file(published: Inputs, name: str, edit: Edit, message: str) -> None:
+    published.edit_file(name, edit)
     published.assert_audit(1, message)

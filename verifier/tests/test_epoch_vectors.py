@@ -1,80 +1,63 @@
-"""Checks epochs.json against docs/protocol.md. The tests add the checks that only devices and servers make."""
+"""Checks every version's epochs.json against the specification."""
 
 import pytest
-from test_protocol_vectors import find_failing_check, verify_result
-from vectors import EPOCHS, TRUST, Case, get_bytes, get_name
+from test_protocol_vectors import TRUST, verify_result
+from vectors import EPOCHS, EPOCHS_V2, TRUST_V2, Case, find_failing_check, get_bytes
 
-from onesum_verifier import audit, codec, epochs, messages
-from onesum_verifier.blake3 import derive_key
-from onesum_verifier.ed25519 import is_strong_key, is_valid_signature
+from onesum_verifier import links
 from onesum_verifier.errors import require
-from onesum_verifier.trust import Trust
+from onesum_verifier.task import LinkKind, Task
+from onesum_verifier.trust import Trust, parse_trust
+
+SUITES = {
+    "v2": (TRUST_V2, EPOCHS_V2, ""),
+    "v3": (TRUST, EPOCHS, ""),
+    "migrated": (parse_trust(EPOCHS["migrated_trust"].encode()), EPOCHS, "migrated_"),
+}
 
 
-def verify_field(case: Case, field: str) -> Trust:
-    return epochs.verify_chain(TRUST, epochs.decode_chain(get_bytes(case, field)))
+def parametrize_cases(field: str) -> pytest.MarkDecorator:
+    parameters = [
+        pytest.param(trust, case, id=f"{name}: {case['name']}")
+        for name, (trust, vectors, prefix) in SUITES.items()
+        for case in vectors[prefix + field]
+    ]
+    return pytest.mark.parametrize(("trust", "case"), parameters)
+
+
+def verify_chain(trust: Trust, case: Case, field: str = "epochs") -> Trust:
+    return links.verify_chain(trust, links.decode_chain(get_bytes(case, field)))
+
+
+def is_successor(known: Task, offered: Task) -> bool:
+    """The check `epoch_successor`, which an audit lacks because it holds no earlier chain."""
+    if not offered.links:
+        is_extension = offered.get_round_task(known.first_round).digest == known.digest
+        return not known.links and (is_extension or offered.recovery_count > known.recovery_count)
+    replaced = [link for link in known.links if link not in offered.links]
+    return all(
+        link.kind is not LinkKind.ROSTER_CHANGE and link.recovery_count < offered.recovery_count
+        for link in replaced
+    )
 
 
 def test_digests() -> None:
-    chain = epochs.decode_chain(get_bytes(EPOCHS, "chain"))
-    assert [link.epoch.digest.hex() for link in chain] == EPOCHS["epoch_digests"]
+    epochs = links.decode_chain(get_bytes(EPOCHS_V2, "chain")).epochs
+    assert [signed.epoch.digest.hex() for signed in epochs] == EPOCHS_V2["epoch_digests"]
+    chain = links.decode_chain(get_bytes(EPOCHS, "chain"))
+    assert [signed.link.digest.hex() for signed in chain.links] == EPOCHS["link_digests"]
 
 
-@pytest.mark.parametrize("case", EPOCHS["chains"], ids=get_name)
-def test_chain(case: Case) -> None:
+@parametrize_cases("chains")
+def test_chain(trust: Trust, case: Case) -> None:
     def verify_successor() -> None:
-        known, offered = verify_field(case, "known_epochs").task, verify_field(case, "epochs").task
-        is_extension = offered.get_round_task(known.first_round).digest == known.digest
-        is_successor = is_extension or offered.recovery_count > known.recovery_count
-        require(is_successor, "epoch_successor", "the chain is superseded")
+        known = verify_chain(trust, case, "known_epochs").task
+        require(is_successor(known, verify_chain(trust, case).task), "epoch_successor", "of a fork")
 
     assert find_failing_check(verify_successor) == case["failing_step"]
 
 
-@pytest.mark.parametrize("case", EPOCHS["results"], ids=get_name)
-def test_result(case: Case) -> None:
-    trust = verify_field(case, "epochs")
+@parametrize_cases("results")
+def test_result(trust: Trust, case: Case) -> None:
+    trust = verify_chain(trust, case)
     assert find_failing_check(lambda: verify_result(trust, case)) == case["failing_step"]
-
-
-@pytest.mark.parametrize("case", EPOCHS["witnesses"], ids=get_name)
-def test_witness(case: Case) -> None:
-    def verify_witness(reader: codec.Reader) -> None:
-        task = epochs.verify_chain(TRUST, epochs.read_chain(reader)).task
-        if reader.read_tag("outcome tag", 2):
-            reader.version = reader.read_integer(1)
-            certified_outcome = messages.read_certificate(reader, messages.read_outcome)
-            outcome = certified_outcome.statement
-            audit.verify_certificate(
-                task, outcome.descriptor, outcome.digest, certified_outcome.votes
-            )
-        if reader.read_tag("descriptor tag", 2):
-            certificate = messages.read_certificate(reader, messages.read_descriptor)
-            descriptor = certificate.statement
-            audit.verify_certificate(task, descriptor, descriptor.digest, certificate.votes)
-
-    document = get_bytes(case, "witness")
-    failing_check = find_failing_check(
-        lambda: codec.decode_document(document, b"1SWT", "the witness", verify_witness)
-    )
-    assert failing_check == case["failing_step"]
-
-
-@pytest.mark.parametrize("case", EPOCHS["confirmations"], ids=get_name)
-def test_confirmation(case: Case) -> None:
-    def verify_confirmation(reader: codec.Reader) -> None:
-        task = verify_field(case, "epochs").task
-        nonce, device_id, key, credential, signature = map(reader.read_bytes, (32, 16, 32, 64, 64))
-        enrolment = derive_key("onesum v1 enrolment", device_id + key)
-        is_enrolled = is_valid_signature(task.enrolment_key, enrolment, credential)
-        require(is_enrolled, "credential", "enrolment_key did not sign it")
-        statement = derive_key("onesum v2 device confirmation", task.digest + nonce + device_id)
-        is_signed = is_valid_signature(key, statement, signature)
-        require(is_signed, "confirmation_signature", "device_key did not sign it")
-        require(is_strong_key(key), "device_key", "it has small order")
-
-    document = get_bytes(case, "confirmation")
-    failing_check = find_failing_check(
-        lambda: codec.decode_document(document, b"1SDC", "the confirmation", verify_confirmation)
-    )
-    assert failing_check == case["failing_step"]

@@ -1,16 +1,24 @@
-"""Checks both versions' protocol.json against docs/protocol.md."""
+"""Checks every version's protocol.json against the specification."""
 
-from collections.abc import Callable
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 
-import device
 import pytest
-from vectors import OPENING, PROTOCOL, PROTOCOL_V1, TRUST, Case, get_bytes, get_name, migrate_trust
+from vectors import (
+    OPENING,
+    PROTOCOL,
+    PROTOCOL_V1,
+    PROTOCOL_V2,
+    TRUST_V2,
+    Case,
+    find_failing_check,
+    get_bytes,
+    get_name,
+    migrate_trust,
+)
 
-from onesum_verifier import audit, codec, entries, merkle, messages
-from onesum_verifier.blake3 import derive_key, hash_bytes
+from onesum_verifier import audit, codec, entries, links, merkle, messages
+from onesum_verifier.blake3 import derive_key
 from onesum_verifier.ed25519 import is_valid_signature
-from onesum_verifier.errors import VerificationError
 from onesum_verifier.trust import Trust, parse_task, parse_trust
 
 
@@ -27,18 +35,26 @@ class Suite:
         """That of round 2."""
         case = self.vectors["round"]
         reader = codec.Reader(get_bytes(case, "descriptor"), "the descriptor")
+        reader.version = self.vectors["version"]
         task, descriptor = self.trust.task.get_round_task(2), messages.read_descriptor(reader)
         return entries.EntryContext(task, descriptor, bytes.fromhex(case.get("model_digest", "")))
 
 
 VERSION_1 = Suite("v1", PROTOCOL_V1, parse_trust(PROTOCOL_V1["trust"].encode()))
-VERSION_2 = Suite("v2", PROTOCOL, TRUST)
+VERSION_2 = Suite("v2", PROTOCOL_V2, TRUST_V2)
+TRUST = parse_trust(PROTOCOL["trust"].encode())
+VERSION_3 = Suite(
+    "v3", PROTOCOL, links.verify_chain(TRUST, links.decode_chain(get_bytes(PROTOCOL, "epochs")))
+)
 MIGRATED = Suite(
     "migrated", PROTOCOL_V1, parse_trust(migrate_trust(PROTOCOL_V1["trust"], 4).encode())
 )
-SUITES = [VERSION_1, VERSION_2, MIGRATED]
+STORED_SUITES = [VERSION_1, VERSION_2, MIGRATED]
+SUITES = [*STORED_SUITES, VERSION_3]
 
-parametrize_suites = pytest.mark.parametrize("suite", SUITES, ids=lambda suite: suite.name)
+
+def parametrize_suites(suites: list[Suite]) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("suite", suites, ids=lambda suite: suite.name)
 
 
 def parametrize_cases(field: str) -> pytest.MarkDecorator:
@@ -50,8 +66,8 @@ def parametrize_cases(field: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize(("suite", "case"), parameters)
 
 
-@parametrize_suites
-def test_tasks(suite: Suite) -> None:
+@parametrize_suites(STORED_SUITES)
+def test_stored_tasks(suite: Suite) -> None:
     cases, version = suite.vectors["tasks"], suite.vectors["version"]
     assert parse_task(cases[0]["parameters"], version) == suite.context.task
     for case in cases:
@@ -59,31 +75,42 @@ def test_tasks(suite: Suite) -> None:
         assert (task.encode().hex(), task.digest.hex()) == (case["encoding"], case["digest"])
 
 
-@parametrize_suites
+def test_tasks() -> None:
+    for case in PROTOCOL["tasks"]:
+        task = parse_trust(case["trust"].encode()).task
+        computed = {
+            "encoding": task.encode(),
+            "digest": task.digest,
+            "spec_digest": task.spec_digest,
+        }
+        assert computed == {field: get_bytes(case, field) for field in computed}
+
+
+@parametrize_suites(SUITES)
 def test_round(suite: Suite) -> None:
     case, descriptor = suite.vectors["round"], suite.context.descriptor
     assert descriptor.digest.hex() == case["descriptor_digest"]
-    assert device.derive_key_pair(get_bytes(case, "round_ikm"))[1] == descriptor.round_public_key
 
 
-def test_model_assignment() -> None:
-    case = PROTOCOL["round"]
+@parametrize_suites([VERSION_2, VERSION_3])
+def test_model_assignment(suite: Suite) -> None:
+    case, trust = suite.vectors["round"], suite.trust
     model_digest = derive_key("onesum v2 model", get_bytes(case, "model"))
     assert model_digest.hex() == case["model_digest"]
-    document, signer = get_bytes(case, "model_assignment"), TRUST.trainer_keys[0]
-    statement = TRUST.task.digest + (2).to_bytes(8, "little") + model_digest
+    document, signer = get_bytes(case, "model_assignment"), trust.trainer_keys[0]
+    statement = trust.task.digest + (2).to_bytes(8, "little") + model_digest
     assert document[:-64] == b"1SMA\1" + statement + signer
     digest = derive_key("onesum v2 model assignment", statement)
     assert is_valid_signature(signer, digest, document[-64:])
 
 
-@parametrize_suites
+@parametrize_suites(SUITES)
 def test_selection(suite: Suite) -> None:
     for case in suite.vectors["selection"]:
         assert entries.is_selected(suite.context, get_bytes(case, "device_id")) == case["selected"]
 
 
-@parametrize_suites
+@parametrize_suites(SUITES)
 def test_submission_digests(suite: Suite) -> None:
     case = suite.vectors["submission"]
     entry = decode_entry(case)
@@ -97,17 +124,6 @@ def test_submission_digests(suite: Suite) -> None:
     assert computed == {field: get_bytes(case, field) for field in computed}
 
 
-def test_submission() -> None:
-    case = PROTOCOL["submission"]
-    key_file, credential = get_bytes(case, "device_key_file"), get_bytes(case, "credential")
-    submission = device.prepare_submission(
-        VERSION_2.context, key_file, credential, case["update"], get_bytes(case, "random_bytes")
-    )
-    computed = asdict(submission)
-    computed["body_blake3"] = hash_bytes(computed.pop("body"))
-    assert computed == {field: get_bytes(case, field) for field in computed}
-
-
 def test_merkle_trees() -> None:
     for case in PROTOCOL["merkle"]:
         leaves, root = [bytes.fromhex(leaf) for leaf in case["leaves"]], get_bytes(case, "root")
@@ -117,50 +133,21 @@ def test_merkle_trees() -> None:
             assert merkle.is_valid_path(leaf, index, digests, len(leaves), root)
 
 
-def test_sums() -> None:
-    for case in PROTOCOL["sums"]:
+def test_stored_sums() -> None:
+    for case in PROTOCOL_V2["sums"]:
         document = get_bytes(case, "encoding")
         assert codec.encode_sum(case["values"]) == document
         assert codec.decode_sum(document, len(case["values"])) == case["values"]
 
 
-@parametrize_suites
+@parametrize_suites(SUITES)
 def test_published_round(suite: Suite) -> None:
     case, task = suite.vectors["published"], suite.trust.task
     outcome = audit.verify_outcome(task, get_bytes(case, "outcome"), 2, None)
     assert outcome.digest.hex() == case["outcome_digest"]
-    result = get_bytes(case, "sum") + (OPENING if outcome.version == 2 else b"")
+    field = "result" if outcome.version == 3 else "sum"
+    result = get_bytes(case, field) + (OPENING if outcome.version == 2 else b"")
     assert audit.verify_sum(task, outcome, result) == case["values"]
-
-    verdict, members = outcome.verdict, outcome.members
-    assert not isinstance(verdict, messages.Aborted)
-    expected = get_bytes(suite.vectors["round"], "descriptor")
-    expected += members.count.to_bytes(4, "little") + members.root + verdict.commitment_sum
-    if isinstance(verdict, messages.PublishedV1):
-        expected += derive_key(
-            "onesum v1 blinding sum", verdict.blinding_sum.to_bytes(32, "little")
-        )
-    else:
-        expected += verdict.key_digest + verdict.masked_sum_digest + outcome.model_digest
-    release = codec.decode_document(
-        get_bytes(case, "release"),
-        b"1SRL",
-        "the release",
-        lambda reader: messages.read_certificate(
-            reader, lambda _: reader.read_bytes(len(expected))
-        ),
-    )
-    assert release.statement == expected
-    digest = derive_key(f"onesum v{outcome.version} release", release.statement)
-    assert digest.hex() == case["release_digest"]
-    audit.verify_certificate(task, outcome.descriptor, digest, release.votes)
-
-
-@parametrize_cases("announcements")
-def test_announcement(suite: Suite, case: Case) -> None:
-    document = get_bytes(case, "announcement")
-    check = find_failing_check(lambda: device.verify_announcement(suite.trust, document))
-    assert check == case["failing_step"]
 
 
 @parametrize_cases("entries")
@@ -169,11 +156,11 @@ def test_entry(suite: Suite, case: Case) -> None:
     assert check == case["failing_step"]
 
 
-@pytest.mark.parametrize("case", PROTOCOL["entries"], ids=get_name)
-def test_batch_agrees_with_single_verification(case: Case) -> None:
-    valid = decode_entry(PROTOCOL["submission"])
+@parametrize_cases("entries")
+def test_batch_agrees_with_single_verification(suite: Suite, case: Case) -> None:
+    valid = decode_entry(suite.vectors["submission"])
     check = find_failing_check(
-        lambda: entries.verify_entries(VERSION_2.context, [valid, decode_entry(case), valid])
+        lambda: entries.verify_entries(suite.context, [valid, decode_entry(case), valid])
     )
     assert check == {None: None, "decode": "decode"}.get(case["failing_step"], "entries")
 
@@ -183,10 +170,16 @@ def test_result(suite: Suite, case: Case) -> None:
     assert find_failing_check(lambda: verify_result(suite.trust, case)) == case["failing_step"]
 
 
-@pytest.mark.parametrize("case", PROTOCOL["migrated_results"], ids=get_name)
+@pytest.mark.parametrize("case", PROTOCOL_V2["migrated_results"], ids=get_name)
 def test_result_near_first_round(case: Case) -> None:
-    trust = parse_trust(PROTOCOL["migrated_trust"].encode())
+    trust = parse_trust(PROTOCOL_V2["migrated_trust"].encode())
     assert find_failing_check(lambda: verify_result(trust, case)) == case["failing_step"]
+
+
+@pytest.mark.parametrize("case", PROTOCOL["frauds"], ids=get_name)
+def test_fraud_proof(case: Case) -> None:
+    check = find_failing_check(lambda: audit.verify_fraud_proof(TRUST, get_bytes(case, "proof")))
+    assert check == case["failing_step"]
 
 
 def verify_result(trust: Trust, case: Case) -> None:
@@ -194,6 +187,8 @@ def verify_result(trust: Trust, case: Case) -> None:
     previous = get_bytes(case, "previous_outcome") if "previous_outcome" in case else None
     outcome = audit.verify_outcome(task, get_bytes(case, "outcome"), case["round"], previous)
     members = []
+    if "result" in case:
+        audit.verify_sum(task, outcome, get_bytes(case, "result"))
     if "sum" in case:
         result = get_bytes(case, "sum")
         if edit := case.get("opening"):
@@ -213,11 +208,3 @@ def verify_result(trust: Trust, case: Case) -> None:
 def decode_entry(case: Case) -> messages.Entry:
     document = get_bytes(case, "entry")
     return codec.decode_document(document, b"1SEN", "the entry", messages.read_entry)
-
-
-def find_failing_check(verify: Callable[[], object]) -> str | None:
-    try:
-        verify()
-    except VerificationError as error:
-        return error.check
-    return None

@@ -1,10 +1,11 @@
 """The repository's test vectors."""
 
 import json
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
+from onesum_verifier.errors import VerificationError
 from onesum_verifier.trust import parse_trust
 
 Case = dict[str, Any]
@@ -25,10 +26,12 @@ def read_vectors(name: str) -> Any:
 
 
 PROTOCOL: Case = read_vectors("protocol.json")
+PROTOCOL_V2: Case = read_vectors("v2/protocol.json")
 PROTOCOL_V1: Case = read_vectors("v1/protocol.json")
 EPOCHS: Case = read_vectors("epochs.json")
-OPENING = (REPOSITORY / "test-vectors/protocol-opening.bin").read_bytes()
-TRUST = parse_trust(PROTOCOL["trust"].encode())
+EPOCHS_V2: Case = read_vectors("v2/epochs.json")
+OPENING = (REPOSITORY / "test-vectors/v2/protocol-opening.bin").read_bytes()
+TRUST_V2 = parse_trust(PROTOCOL_V2["trust"].encode())
 
 
 def get_bytes(case: Case, field: str) -> bytes:
@@ -41,15 +44,13 @@ def get_name(case: Case) -> str:
     return str(case["name"])
 
 
-def find_result(name: str) -> Case:
-    """Returns the version 2 `results` case that is called `name`."""
-    cases: list[Case] = PROTOCOL["results"]
+def find_case(cases: list[Case], name: str) -> Case:
     return next(case for case in cases if case["name"] == name)
 
 
 def migrate_trust(text: str, first_round: int) -> str:
     """Converts a version 1 trust file that ends with `[task]`, with the vectors' new keys."""
-    new_fields = PROTOCOL["trust"].partition("platform_keys")[0]
+    new_fields = PROTOCOL_V2["trust"].partition("platform_keys")[0]
     new_task_fields = f"min_member_count = 1000\nfirst_round = {first_round}\n"
     return text.replace("version = 1\n", new_fields) + new_task_fields
 
@@ -72,3 +73,11 @@ def build_updates(case: Case) -> list[list[int]]:
 
 def add_vectors(vectors: Iterable[Sequence[int]]) -> list[int]:
     return [sum(column) for column in zip(*vectors, strict=True)]
+
+
+def find_failing_check(verify: Callable[[], object]) -> str | None:
+    try:
+        verify()
+    except VerificationError as error:
+        return error.check
+    return None

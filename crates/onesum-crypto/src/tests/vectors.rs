@@ -7,11 +7,11 @@ use super::harness::*;
 use super::layouts::parse_task;
 use crate::*;
 
-/// Larger uploads and results are listed only by their hash.
-const MAX_LISTED_SIZE: usize = 20_000;
+/// Larger encodings are listed only by their hash.
+const MAX_LISTED_SIZE: usize = 50_000;
 
-fn describe_bytes(bytes: &[u8]) -> Value {
-    let hex = (bytes.len() <= MAX_LISTED_SIZE).then(|| hex::encode(bytes));
+fn describe_bytes(bytes: &[u8], is_listed: bool) -> Value {
+    let hex = (is_listed && bytes.len() <= MAX_LISTED_SIZE).then(|| hex::encode(bytes));
     json!({"size": bytes.len(), "blake3": blake3::hash(bytes).to_string(), "hex": hex})
 }
 
@@ -26,6 +26,7 @@ fn describe_certified(certified: &CertifiedResult) -> Value {
 fn describe_round(task: Value, seed_count: usize, value_bits: u32) -> Value {
     let layout = create_default_layout(&parse_task(&task));
     let fixture = Fixture::with_layout(&layout, seed_count, 1);
+    let mut all_seeds = Vec::new();
     let build_upload = |(device_index, step): (u8, i64)| {
         let period = 1 << value_bits;
         let indexes = 0..(layout.dimension() + layout.scalar_count()) as i64;
@@ -33,6 +34,9 @@ fn describe_round(task: Value, seed_count: usize, value_bits: u32) -> Value {
             Vec::from_iter(indexes.map(|index| (index * step % period - period / 2) as i32));
         let (values, scalars) = values.split_at(layout.dimension());
         let update = CommittedUpdate::new(&fixture.table, values, scalars, &[0; 32]).unwrap();
+        let attempt = fixture.start_attempt(device_index, &update);
+        let seeds = attempt.seeds.iter().chain(attempt.private_seed.iter());
+        all_seeds.push(Vec::from_iter(seeds.map(hex::encode)));
         fixture.build_upload(device_index, &update, |_| ())
     };
     let steps = [(0, 2_654_435_761), (1, 2_246_822_519)];
@@ -43,10 +47,11 @@ fn describe_round(task: Value, seed_count: usize, value_bits: u32) -> Value {
         json!({
             "device_id": hex::encode([device_index]),
             "update_step": step,
+            "seeds": all_seeds[usize::from(device_index)],
             "upload_id": hex::encode(upload.id.digest),
             "header": hex::encode(header.to_bytes()),
             "header_digest": hex::encode(header.compute_digest()),
-            "upload": describe_bytes(&bytes),
+            "upload": describe_bytes(&bytes, device_index == 0),
         })
     };
     let sums = fixture.sum_uploads(&uploads);
@@ -69,10 +74,10 @@ fn describe_round(task: Value, seed_count: usize, value_bits: u32) -> Value {
         "checkpoint_blake3": blake3::hash(&encode_checkpoint(&sums.masked)).to_string(),
         "release_blake3": Vec::from_iter(sums.releases.iter().map(|release| blake3::hash(&release.to_bytes()).to_string())),
         "certified": describe_certified(&result.certified),
-        "result": describe_bytes(&result.bytes),
+        "result": describe_bytes(&result.bytes, true),
         "sum_prefix": sum.values[..4],
         "scalars": sum.scalars,
-        "fraud": {"certified": describe_certified(&certified), "proof": describe_bytes(&proof)},
+        "fraud": {"certified": describe_certified(&certified), "proof": describe_bytes(&proof, true)},
     })
 }
 
