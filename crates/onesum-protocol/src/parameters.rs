@@ -104,27 +104,10 @@ impl Hashable for TaskParameters {
 impl TaskParameters {
     /// Checks every limit of `version`, and returns the layout of uploads.
     pub(crate) fn validate(&self, version: Version) -> Result<Layout, TaskError> {
-        let Self {
-            max_clients,
-            selection_ppm,
-            min_member_count,
-            first_round,
-            ..
-        } = *self;
-        if max_clients < MIN_MEMBER_COUNT {
-            return Err(TaskError::MaxClientsBelowFloor(max_clients));
-        }
-        if !(MIN_MEMBER_COUNT..=max_clients).contains(&min_member_count) {
-            return Err(TaskError::MinMemberCountOutOfRange {
-                min_member_count,
-                max_clients,
-            });
-        }
+        self.check_cohort_limits()?;
+        let first_round = self.first_round;
         if first_round < RoundNumber::FIRST {
             return Err(TaskError::FirstRoundZero);
-        }
-        if !(1..=SELECT_ALL_PPM).contains(&selection_ppm) {
-            return Err(TaskError::SelectionRateOutOfRange(selection_ppm));
         }
         let is_version_3 = version == Version::V3;
         if is_version_3 && first_round != RoundNumber::FIRST {
@@ -157,7 +140,29 @@ impl TaskParameters {
         Ok(layout)
     }
 
-    fn select_layout(&self) -> Result<Layout, TaskError> {
+    pub(crate) fn check_cohort_limits(&self) -> Result<(), TaskError> {
+        let Self {
+            max_clients,
+            selection_ppm,
+            min_member_count,
+            ..
+        } = *self;
+        if max_clients < MIN_MEMBER_COUNT {
+            return Err(TaskError::MaxClientsBelowFloor(max_clients));
+        }
+        if !(MIN_MEMBER_COUNT..=max_clients).contains(&min_member_count) {
+            return Err(TaskError::MinMemberCountOutOfRange {
+                min_member_count,
+                max_clients,
+            });
+        }
+        if !(1..=SELECT_ALL_PPM).contains(&selection_ppm) {
+            return Err(TaskError::SelectionRateOutOfRange(selection_ppm));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn select_layout(&self) -> Result<Layout, TaskError> {
         let Self {
             value_bits,
             norm_bound,
@@ -242,6 +247,16 @@ pub enum TaskError {
     SelectionRateOutOfRange(u32),
     #[error("{key} in {field} is repeated or is not a strong Ed25519 public key")]
     UnusableKey { field: &'static str, key: PublicKey },
+    #[error(
+        "name must have 1 to {} lowercase letters, digits, '-', '_' or '.'",
+        crate::MAX_TASK_NAME_LENGTH
+    )]
+    InvalidName,
+    #[error(
+        "trainer_keys must be at most {} strong Ed25519 public keys",
+        crate::MAX_TRAINER_KEY_COUNT
+    )]
+    InvalidTrainerKeys,
     #[error(transparent)]
     Layout(#[from] LayoutError),
     #[error(transparent)]

@@ -1,0 +1,197 @@
+//! The tasks that a delegate creates after the genesis, and the limits within which it may do so.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_crypto::Layout;
+
+use crate::{
+    Digest, Hashable, PublicKey, RoundNumber, TaskError, TaskId, TaskParameters, ValueType,
+};
+
+/// The limit on the length of a task's name, in bytes.
+pub const MAX_TASK_NAME_LENGTH: usize = 64;
+
+/// The limit on a task's `trainer_keys`.
+pub const MAX_TRAINER_KEY_COUNT: usize = 4;
+
+/// One version of a created task's settings. The other fields are those of [`TaskParameters`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the fields are those of `TaskParameters`")]
+pub struct TaskSpec {
+    /// Lowercase ASCII letters, digits, `-`, `_` and `.`. It never changes.
+    pub name: String,
+    /// 1 at the task's creation, and one more after each reshape.
+    pub version: u32,
+    /// The keys that assign each round a model. Without any, rounds have no model.
+    pub trainer_keys: Vec<PublicKey>,
+    pub dimension: u32,
+    pub value_bits: u32,
+    pub norm_bound: Option<u64>,
+    pub value_type: ValueType,
+    pub min_member_count: u32,
+    pub max_clients: u32,
+    pub selection_ppm: u32,
+    pub schema_digest: Option<Digest>,
+}
+
+impl TaskSpec {
+    /// Returns version 1 of a task without models that has `parameters`, apart from their keys.
+    pub fn from_parameters(name: &str, parameters: &TaskParameters) -> Self {
+        Self {
+            name: name.to_owned(),
+            version: 1,
+            trainer_keys: Vec::new(),
+            dimension: parameters.dimension,
+            value_bits: parameters.value_bits,
+            norm_bound: parameters.norm_bound,
+            value_type: parameters.value_type,
+            min_member_count: parameters.min_member_count,
+            max_clients: parameters.max_clients,
+            selection_ppm: parameters.selection_ppm,
+            schema_digest: parameters.schema_digest,
+        }
+    }
+
+    /// Checks every limit of a task, and returns the digest that the spec's descriptors name.
+    pub fn compute_digest(&self) -> Result<Digest, TaskError> {
+        Ok(self.validate(Vec::new(), PublicKey([0; 32]))?.2)
+    }
+
+    /// Returns the task's parameters with the deployment's keys, its layout and the spec's digest.
+    pub(crate) fn validate(
+        &self,
+        voting_keys: Vec<PublicKey>,
+        enrolment_key: PublicKey,
+    ) -> Result<(TaskParameters, Layout, Digest), TaskError> {
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+        if !(1..=MAX_TASK_NAME_LENGTH).contains(&self.name.len())
+            || !self.name.bytes().all(is_allowed)
+        {
+            return Err(TaskError::InvalidName);
+        }
+        if self.trainer_keys.len() > MAX_TRAINER_KEY_COUNT
+            || !self.trainer_keys.iter().all(|key| key.is_strong())
+        {
+            return Err(TaskError::InvalidTrainerKeys);
+        }
+        let parameters = TaskParameters {
+            dimension: self.dimension,
+            value_bits: self.value_bits,
+            max_clients: self.max_clients,
+            selection_ppm: self.selection_ppm,
+            schema_digest: self.schema_digest,
+            enrolment_key,
+            voting_keys,
+            min_member_count: self.min_member_count,
+            norm_bound: self.norm_bound,
+            first_round: RoundNumber::FIRST,
+            value_type: self.value_type,
+        };
+        parameters.check_cohort_limits()?;
+        let layout = parameters.select_layout()?;
+        let contents = (self, layout.list_parameters());
+        let digest = Digest::hash_in_context("onesum v3 created task spec", &contents);
+        Ok((parameters, layout, digest))
+    }
+}
+
+/// What a device or a server needs, besides its trust file, to take part in a created task.
+///
+/// It needs no signature: the task's id hashes the first three fields, and each certified descriptor
+/// has that id and the digest of `spec`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaskDefinition {
+    /// The digest of the spec's version 1.
+    pub first_spec_digest: Digest,
+    /// The number of tasks that the deployment created before this one.
+    pub created_task_count: u64,
+    /// The link under which the task was created.
+    pub link_digest: Digest,
+    /// The spec of the rounds in question.
+    pub spec: TaskSpec,
+}
+
+impl TaskDefinition {
+    /// Computes the task's id, which is the same for every version of its spec.
+    pub fn compute_id(&self) -> TaskId {
+        TaskId::compute(
+            self.first_spec_digest,
+            self.created_task_count,
+            self.link_digest,
+        )
+    }
+}
+
+/// What a delegate signs to change the deployment's tasks. Each request is valid in only one state of its
+/// task, so a replay fails.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TaskRequest {
+    /// Creates a task, and describes its first eight rounds.
+    Create {
+        /// The task digest of the first trust file.
+        deployment_id: Digest,
+        /// The number of tasks that the deployment has created so far.
+        created_task_count: u64,
+        /// Version 1.
+        spec: TaskSpec,
+    },
+    /// Gives a task another spec, from the next round that is described.
+    Reshape {
+        /// The task.
+        task_id: TaskId,
+        /// The next version, with the same name.
+        spec: TaskSpec,
+    },
+    /// Ends a task after the last round that is described.
+    Retire {
+        /// The task.
+        task_id: TaskId,
+        /// The version of its latest spec.
+        version: u32,
+    },
+}
+
+impl Hashable for TaskRequest {
+    const CONTEXT: &'static str = "onesum v3 task request";
+}
+
+/// A key that may sign a [`TaskRequest`], within the owners' limits.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delegate {
+    /// The key.
+    pub key: PublicKey,
+    /// It may change only the tasks whose names start with this.
+    pub name_prefix: String,
+    /// The most such tasks that may exist after it creates one.
+    pub max_task_count: u32,
+    /// The highest `dimension`.
+    pub max_dimension: u32,
+    /// The highest `max_clients`.
+    pub max_clients: u32,
+    /// The highest `selection_ppm`.
+    pub max_selection_ppm: u32,
+    /// The lowest `min_member_count`.
+    pub min_member_count: u32,
+}
+
+impl Delegate {
+    /// Returns the name of a limit that `spec` exceeds. It does not count tasks.
+    pub fn find_exceeded_limit(&self, spec: &TaskSpec) -> Option<&'static str> {
+        let limits = [
+            ("name_prefix", spec.name.starts_with(&self.name_prefix)),
+            ("max_dimension", spec.dimension <= self.max_dimension),
+            ("max_clients", spec.max_clients <= self.max_clients),
+            (
+                "max_selection_ppm",
+                spec.selection_ppm <= self.max_selection_ppm,
+            ),
+            (
+                "min_member_count",
+                spec.min_member_count >= self.min_member_count,
+            ),
+        ];
+        limits
+            .iter()
+            .find(|(_, is_met)| !is_met)
+            .map(|(name, _)| *name)
+    }
+}
