@@ -4,6 +4,7 @@
 //! rows and the rows of range pads. `Q` is a sum of squares with a weight for each column. Only the
 //! inner product covers a row's blinding.
 
+use std::iter;
 use std::ops::Range;
 
 use bytemuck::cast_slice;
@@ -70,7 +71,7 @@ impl Claim {
             .append_message(&[cast_slice(&proof.fingerprints)]);
         let mut keystream = transcript.open_stream(0);
         let range_weights = sample_integers(&mut keystream, RANGE_COUNT);
-        let mut integers = weigh_columns(layout, challenges, columns, check_matrix);
+        let column_integers = weigh_columns(layout, challenges, columns, check_matrix);
         // An unused column has a random weight and no projection, so it must be zero.
         let unused_weights = sample_integers(
             &mut keystream,
@@ -81,17 +82,26 @@ impl Claim {
             &range_weights,
             words.word_row_count() * row_length,
         );
-        integers.extend(
-            (unused_weights
-                .iter()
-                .chain(&word_weights)
-                .chain(&range_weights))
-            .map(|weight| bias_integer(*weight, 0)),
-        );
-        integers.resize(
-            integers.len().next_multiple_of(row_length),
-            bias_integer(0, 0),
-        );
+        // Only the rows hold these, since a second copy of the largest layout's exceeds a replica's memory.
+        let weights_after_columns = [unused_weights, word_weights, range_weights.clone()];
+        let mut integers = (column_integers.into_iter())
+            .chain(
+                (weights_after_columns.into_iter().flatten()).map(|weight| bias_integer(weight, 0)),
+            )
+            .peekable();
+        let rows = Vec::from_iter(iter::from_fn(move || {
+            integers.peek()?;
+            let mut row = Vec::with_capacity(row_length);
+            row.extend(integers.by_ref().take(row_length));
+            row.resize(row_length, bias_integer(0, 0));
+            Some(RowClaim {
+                norm_weight: Scalar::ZERO,
+                integers: row,
+                run_factors: Vec::new(),
+                pattern_index: 0,
+                blinding_weight: Scalar::ZERO,
+            })
+        }));
 
         let pad_weight = sample_scalar(&mut keystream);
         let [low, high] = bytemuck::cast(INTEGER_BIAS);
@@ -102,16 +112,9 @@ impl Claim {
                 &vec![[low, high]; proof.masked_integers.len()],
             )
             - fingerprint_sum;
-        let create_row = |integers: &[BiasedInteger]| RowClaim {
-            norm_weight: Scalar::ZERO,
-            integers: integers.to_vec(),
-            run_factors: Vec::new(),
-            pattern_index: 0,
-            blinding_weight: Scalar::ZERO,
-        };
         let mut claim = Self {
             transcript,
-            rows: integers.chunks(row_length).map(create_row).collect(),
+            rows,
             column_weights: Vec::new(),
             patterns: build_patterns(&words, challenges, weights),
             part_length: words.stride.min(row_length),
@@ -286,7 +289,7 @@ fn weigh_columns(
     columns: &Columns,
     check_matrix: Option<&CheckMatrix>,
 ) -> Vec<BiasedInteger> {
-    let mut integers = Vec::with_capacity(2 * layout.run_length());
+    let mut integers = Vec::with_capacity(layout.run_length());
     let mut limbs = [[0; TILE_LENGTH]; GAMMA_COUNT];
     for stripe_index in 0..layout.stripe_count() {
         dispatch!(|_simd| for (index, limbs) in limbs.iter_mut().enumerate() {
