@@ -1,117 +1,175 @@
 //! The requests that one replica handles in a whole round, each with the state that it met.
 
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::LazyLock;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use onesum_enclave::message::{Call, Reply, Request, Watermark};
-use onesum_enclave::{DurableState, Replica, Secret};
-use onesum_protocol::testing::Fixture;
-use onesum_protocol::{
-    Digest, Document, EnclaveIdentity, REPLICA_COUNT, Round, RoundChallenge, RoundNumber, Signed,
-};
-use onesum_quorum::testing::{build_entries, build_outcome, build_query, share_members};
-use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
+use onesum_enclave::message::{Exclusion, Reply, Request, Watermark};
+use onesum_enclave::testing::{Deployment, TestReplica, build_adoption};
+use onesum_log::{Ballot, CertifiedState, Command};
+use onesum_protocol::{Digest, MemberSet, RoundNumber, Signed};
+use onesum_quorum::testing::build_outcome;
 
-/// The exchanges of replica 0, from its start to the first status after its first outcome.
-pub static EXCHANGES: LazyLock<Vec<Exchange>> = LazyLock::new(record_round);
+/// The exchanges of replica 0, from its genesis to a recovery after its first outcome.
+pub static EXCHANGES: LazyLock<Vec<Exchange>> = LazyLock::new(|| record_round().exchanges);
+
+/// A deployment, and each certified state that it has had.
+pub static HISTORY: LazyLock<(Deployment, Vec<CertifiedState>)> = LazyLock::new(|| {
+    let recorder = record_round();
+    (recorder.deployment, recorder.states)
+});
 
 /// One request and its reply.
 pub struct Exchange {
     /// The replica before the request.
-    pub replica: Replica,
+    pub replica: TestReplica,
     pub request: Request,
     pub reply: Reply,
 }
 
-#[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn record_round() -> Vec<Exchange> {
-    let (fixture, number) = (Fixture::new(1), RoundNumber::FIRST);
-    let links: [_; REPLICA_COUNT] =
-        std::array::from_fn(|index| Arc::new(RecordingLink::new(&fixture, index)));
-    let quorum = Quorum::with_links(fixture.trust.clone(), links.clone().map(|link| link as _));
-    quorum.generate_ratchet().await.unwrap();
-    let announcement = quorum.fetch_announcement(number).await.unwrap();
-    let descriptor = announcement.certificate.statement;
-    let round = Round::from_trusted_descriptor(fixture.trust.task.clone(), descriptor);
-
-    let query = build_query(&fixture, &round, &RoundChallenge::new(&round, &[2; 32]), 0);
-    quorum
-        .fetch_validation_reply(|_| &query, &[1, 2, 3])
-        .await
-        .unwrap();
-    let members = share_members(&build_entries(&fixture, &round, 0..1_025));
-    let watermark = Watermark {
-        task_digest: descriptor.task_digest,
-        round: number,
-        members: members.read().to_set(),
-        exclusion: onesum_enclave::message::Exclusion::All,
-    };
-    let watermark = Signed::sign(watermark, &fixture.receipt_key);
-    quorum.swap_watermark(0, None, watermark).await.unwrap();
-    let (release, _) = quorum
-        .release_key(&round, &members, Digest([3; 32]))
-        .await
-        .unwrap();
-    let outcome = build_outcome(&release, Digest::default());
-    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
-    // Only now does a status hold the acceptors of both decisions.
-    quorum.probe_replicas().await;
-    quorum.relay_outcome(&certificate).await.unwrap();
-    quorum.probe_replicas().await;
-    std::mem::take(&mut *links[0].exchanges.lock().unwrap())
-}
-
-struct RecordingLink {
-    replica: Mutex<Replica>,
-    exchanges: Mutex<Vec<Exchange>>,
-}
-
-impl RecordingLink {
-    fn new(fixture: &Fixture, index: usize) -> Self {
-        let (voting_key, boot_secret) = (
-            fixture.voting_keys[index].clone(),
-            Secret::from_bytes([index as u8; 32]),
-        );
-        let identity = EnclaveIdentity {
-            task_digest: fixture.trust.task.digest(),
-            replica_index: index as u8,
-            measurement: fixture.trust.measurements[0],
-            memory_cap_bytes: onesum_protocol::ENCLAVE_MEMORY_CAP_BYTES,
-            voting_key: voting_key.public_key(),
-            transfer_key: Replica::derive_transfer_key(&boot_secret),
-        };
-        let mut replica = Replica::new(
-            fixture.trust.clone(),
-            Signed::sign(identity, &fixture.platform_keys[index]),
-            voting_key,
-            boot_secret,
-            Digest::default(),
-            DurableState::default(),
-        );
-        replica.set_permit(Some(fixture.trust.task.digest()));
-        Self {
-            replica: replica.into(),
-            exchanges: Mutex::default(),
-        }
+impl Exchange {
+    /// Encodes the request for the replica's deployment.
+    pub fn encode_call(&self) -> Vec<u8> {
+        (self.request).encode_call(self.replica.platform().trust.task.id().0)
     }
 }
 
-#[async_trait]
-impl ReplicaLink for RecordingLink {
-    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-        let request = Call::from_bytes(&request).unwrap().request;
-        let mut replica = self.replica.lock().unwrap();
-        let exchange = Exchange {
-            replica: replica.clone(),
-            reply: replica.handle_request(&request),
+struct Recorder {
+    deployment: Deployment,
+    exchanges: Vec<Exchange>,
+    states: Vec<CertifiedState>,
+}
+
+impl Recorder {
+    fn record_request(&mut self, request: Request) -> Reply {
+        let replica = self.deployment.replicas[0].clone();
+        let reply = self.deployment.replicas[0].handle_request(&request);
+        self.exchanges.push(Exchange {
+            replica,
             request,
-        };
-        let frame = exchange.reply.to_bytes().into();
-        self.exchanges.lock().unwrap().push(exchange);
-        Ok(LinkReply {
-            frame,
-            peak_memory_bytes: None,
-        })
+            reply: reply.clone(),
+        });
+        reply
     }
+
+    fn record_decision(&mut self, command: Command) {
+        self.record_request(Request::Log(onesum_log::Request::CastVote {
+            state_digest: self.deployment.state().digest(),
+            ballot: Ballot::default(),
+            command: command.clone(),
+            lock: None,
+        }));
+        self.record_change(|deployment| deployment.decide_command(command));
+    }
+
+    /// Records how replica 0 would adopt the state after `change`.
+    fn record_change(&mut self, change: impl FnOnce(&mut Deployment)) {
+        let mut next = self.deployment.clone();
+        change(&mut next);
+        self.states.push(next.state().certified().clone());
+        self.record_request(build_adoption(next.state().certified()));
+        self.deployment = next;
+    }
+}
+
+fn record_round() -> Recorder {
+    let deployment = Deployment::start(4, |parameters| parameters.max_clients = 1_001);
+    let (fixture, task_id) = (deployment.fixture.clone(), deployment.task_id());
+    let (round, epoch) = (RoundNumber::FIRST, deployment.epoch());
+    let verified_round = deployment.fetch_round(round);
+    let recipient = Box::new(deployment.fetch_announcement(round).round_keys.remove(1));
+    let catch_up = deployment.replicas[0].build_catch_up(&deployment.replicas[1..]);
+    let mut recorder = Recorder {
+        states: vec![deployment.state().certified().clone()],
+        deployment,
+        exchanges: Vec::new(),
+    };
+    let upload = fixture.prepare(&verified_round, 0, &[7]);
+    let view = fixture.parse_prefix(&verified_round, &upload).to_view(0);
+    let (model_digest, members) = (verified_round.model_digest(), vec![view.member.clone()]);
+    let watermark = Watermark {
+        task_id,
+        round,
+        members: MemberSet::default(),
+        exclusion: Exclusion::All,
+    };
+    for request in [
+        catch_up,
+        Request::DescribeRound { task_id, round },
+        Request::SignBatch {
+            task_id,
+            round,
+            model_digest,
+            verifies_proofs: true,
+            uploads: vec![view],
+        },
+        Request::ForwardSeeds {
+            task_id,
+            round,
+            model_digest,
+            recipient,
+            members: members.clone(),
+        },
+        Request::CheckSeeds {
+            task_id,
+            round,
+            model_digest,
+            members,
+        },
+        Request::SwapWatermark {
+            epoch,
+            expected: None,
+            new: Signed::sign(watermark, &fixture.receipt_key),
+        },
+        Request::GetStatus {
+            challenge: Digest::default(),
+        },
+    ] {
+        recorder.record_request(request);
+    }
+
+    // Only the last batch, of one member, is recorded.
+    let batches = [0..999, 999..1_000]
+        .map(|devices| fixture.certify_cheap_batches(&verified_round, devices).0);
+    let mut members = MemberSet::default();
+    for batch in batches.concat() {
+        let build_append = |index| Request::AppendEntries {
+            task_id,
+            round,
+            prefix: members,
+            batches: vec![batch.to_view(index)],
+        };
+        if batch.members.len() == 1 {
+            recorder.record_request(build_append(0));
+        }
+        let replies = (recorder.deployment.replicas.iter_mut().zip(0..))
+            .map(|(replica, index)| replica.handle_request(&build_append(index)));
+        let Some(Reply::Progress(progress)) = Vec::from_iter(replies).pop() else {
+            panic!("the batch is refused");
+        };
+        members = progress;
+    }
+    let Reply::Release { release, .. } = recorder.record_request(Request::DescribeRelease {
+        task_id,
+        round,
+        members,
+    }) else {
+        panic!("the members have no release");
+    };
+    recorder.record_decision(Command::Release {
+        task_id,
+        round,
+        release: Some(release),
+    });
+    recorder.record_request(Request::ReleaseKey { task_id, round });
+    let outcome = build_outcome(&release, Digest::default());
+    recorder.record_decision(recorder.deployment.build_outcome_command(outcome));
+    let offer = (recorder.deployment)
+        .fetch_offer(&mut recorder.deployment.replicas[3].start_replacement(1));
+    recorder.record_decision(Command::Join(Box::new(offer)));
+    let base = recorder.deployment.to_recovery_base(&[3]);
+    let link_request = recorder.deployment.prepare_link(base.clone(), 1);
+    recorder.record_request(Request::Log(onesum_log::Request::SignLink(Box::new(
+        link_request,
+    ))));
+    recorder.record_change(|deployment| deployment.begin_log(base, 1));
+    recorder
 }

@@ -31,9 +31,16 @@ pub fn write_seeds(target_name: &str, seeds: impl IntoIterator<Item = Vec<u8>>) 
     }
 }
 
-/// Decodes a document, and asserts that `input` is its only encoding.
+/// Decodes a document, and asserts that `input` is its only encoding in that version.
 pub fn decode_canonical<T: Document>(input: &[u8]) -> Option<T> {
     let document = T::from_bytes(input).ok()?;
-    assert_eq!(document.to_bytes(), input, "{} has two encodings", T::NAME);
+    let encoding = document.to_bytes();
+    // A document of an earlier release may decode into the current version.
+    let is_converted = encoding[..5] != input[..5];
+    assert!(
+        is_converted || encoding == input,
+        "{} has two encodings",
+        T::NAME
+    );
     Some(document)
 }

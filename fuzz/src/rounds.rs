@@ -1,30 +1,27 @@
 //! Rounds of one device, whose secrets are known, and the servers' processing of its upload.
 
-use std::io;
-use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::sync::LazyLock;
 
-use onesum_crypto::{
-    CertifiedSum, Challenge, ClippedUpdate, Commitment, KeySum, Layout, ProvenUpload, Reply,
-    Responder, ResultError, RoundParameters, RoundResult, RunningSum, Seed, StagedUpload,
-    UploadClaim, UploadError, Validator, check_batch, prepare_upload,
-};
+use onesum_crypto::{MaskedSum, ReplicaSum, RowSums, UnmaskedResult};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{CertifiedBatch, Round, RoundNumber, Submission, TaskParameters, ValueType};
 
-/// The `id` of every upload.
-pub const UPLOAD_ID: &[u8] = b"device";
-/// The device's seed.
-pub const SEED: [u8; 32] = [1; 32];
-const CHALLENGE_SEED: [u8; 32] = [2; 32];
-
-/// Layouts with one slot, with slots that do not fill their bytes, and with a norm bound.
+/// Layouts of few values, of narrow values with six seeds, and of floats.
 pub static ROUNDS: LazyLock<[TestRound; 3]> = LazyLock::new(|| {
     [
-        Layout::new(7, 32, 65_535, None),
-        Layout::new(700, 2, 1_000, None),
-        Layout::new(1_500, 16, 60_000, Some(32_768)),
+        TestRound::new(4, |parameters| parameters.dimension = 7),
+        TestRound::new(6, |parameters| {
+            (parameters.dimension, parameters.value_bits) = (700, 2);
+        }),
+        TestRound::new(4, |parameters| {
+            parameters.dimension = 1_500;
+            parameters.value_type = ValueType::Floats {
+                level: 2,
+                scalar_count: 2,
+                scalar_bound: 300,
+            };
+        }),
     ]
-    .map(|layout| TestRound::new(&layout.unwrap()))
 });
 
 /// Returns the round that the first byte of `input` selects, and the remaining bytes.
@@ -43,110 +40,51 @@ pub fn build_round_seeds(build_seed: impl Fn(&TestRound) -> Vec<u8>) -> Vec<Vec<
 
 /// A round with one honest upload.
 pub struct TestRound {
-    pub parameters: RoundParameters,
-    pub update: Vec<i32>,
-    pub body: Vec<u8>,
-    pub claim: UploadClaim,
-    pub key_sum: KeySum,
-    challenge: Challenge,
-    responder: Responder,
+    pub fixture: Fixture,
+    pub round: Round,
+    pub submission: Submission,
+    pub batch: CertifiedBatch,
+    pub masked_sum: MaskedSum,
+    pub row_sums: RowSums,
+    /// Those of replicas 0 and 1.
+    pub replica_sums: [ReplicaSum; 2],
+    pub result: UnmaskedResult,
 }
 
 impl TestRound {
-    fn new(layout: &Layout) -> Self {
-        let parameters = RoundParameters::new(layout, &[7; 32]);
-        let update: Vec<i32> = (-2..2).cycle().take(layout.dimension()).collect();
-        let (seed, mut key_sum) = (Seed::from_bytes(SEED), KeySum::default());
-        key_sum.add_seed(&seed);
-        let mut body = vec![0; layout.upload_size()];
-        let clipped = ClippedUpdate::new(layout, &update, &[], &[0; 32]).unwrap();
+    fn new(replica_count: usize, edit: impl FnOnce(&mut TaskParameters)) -> Self {
+        let fixture = Fixture::with_replica_count(replica_count, edit);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let dimension = round.task().parameters().dimension as usize;
+        let update = Vec::from_iter((-2..2).cycle().take(dimension));
+        let submissions = [fixture.prepare(&round, 0, &update)];
+        let batch = fixture.certify_batch(&round, &submissions);
+        let replica_sums = [0, 1].map(|index| {
+            let round_key = fixture.derive_round_key(round.number(), index);
+            let seeds = batch.to_view(index).members[0].open_seeds(&round, index, &round_key);
+            let mut sum = ReplicaSum::new(&round.to_parameters(), index.into()).unwrap();
+            sum.add_seeds(&seeds.unwrap()).unwrap();
+            sum
+        });
+        let masked_sum = fixture.sum_submissions(&round, &submissions);
+        let row_sums = batch.decode_row_sums(&round).unwrap();
+        let [submission] = submissions;
         Self {
-            claim: prepare_upload(&parameters, UPLOAD_ID, seed, &clipped, &mut body).unwrap(),
-            parameters,
-            update: update.clone(),
-            body,
-            key_sum,
-            challenge: Challenge::new(&parameters, &CHALLENGE_SEED),
-            responder: Responder::new(NonZeroUsize::MIN),
+            result: masked_sum.unmask(&replica_sums, 1, &row_sums).unwrap(),
+            fixture,
+            round,
+            submission,
+            batch,
+            masked_sum,
+            row_sums,
+            replica_sums,
         }
     }
 
-    /// Streams `body`, whose header has a valid tag, to a validator. Also returns the reply.
-    pub fn receive_body(
-        &self,
-        claim: &UploadClaim,
-        body: &[u8],
-        chunk_size: usize,
-    ) -> (Validator, Reply) {
-        let mut validator = Validator::new(&self.challenge, UPLOAD_ID, claim);
-        for chunk in body.chunks(chunk_size) {
-            validator.update(chunk);
+    /// Asserts that the sums give the honest result, or none.
+    pub fn check_unmasking(&self, masked_sum: &MaskedSum, replica_sums: &[ReplicaSum]) {
+        if let Ok(result) = masked_sum.unmask(replica_sums, 1, &self.row_sums) {
+            assert!(result.bytes == self.result.bytes);
         }
-        let (seed, header) = (Seed::from_bytes(SEED), validator.header().unwrap());
-        let reply = self
-            .responder
-            .answer_query(&self.parameters, UPLOAD_ID, &seed, header, &CHALLENGE_SEED)
-            .unwrap();
-        (validator, reply)
-    }
-
-    /// Runs every check that precedes a receipt, and returns the sum of the one upload.
-    pub fn validate_body(
-        &self,
-        claim: &UploadClaim,
-        body: &[u8],
-        chunk_size: usize,
-    ) -> Result<RunningSum, UploadError> {
-        let (validator, reply) = self.receive_body(claim, body, chunk_size);
-        let upload = MemoryUpload(validator.finalize()?.check_reply(&reply)?, body);
-        let batch = check_batch(&self.parameters, vec![upload]).unwrap();
-        if let Some(&(_, error)) = batch.refused.first() {
-            return Err(error);
-        }
-        let mut sum = RunningSum::new(&self.parameters);
-        sum.add_batch(batch.accepted).unwrap();
-        Ok(sum)
-    }
-
-    /// Returns the checkpoint of the honest upload.
-    pub fn build_checkpoint(&self) -> Vec<u8> {
-        let mut checkpoint = vec![0; RunningSum::get_checkpoint_size(self.parameters.layout())];
-        let sum = self.validate_body(&self.claim, &self.body, usize::MAX);
-        sum.unwrap().write_checkpoint(&mut checkpoint);
-        checkpoint
-    }
-
-    /// Unmasks `sum`, and returns what a verifier makes of the encoded result.
-    pub fn publish_sum(
-        &self,
-        sum: RunningSum,
-        commitment_sum: Commitment,
-    ) -> Result<Vec<i64>, ResultError> {
-        let member_count = sum.member_count();
-        let sum = sum.close(member_count, &commitment_sum).unwrap();
-        let result = sum.decode_result(&self.key_sum).to_bytes();
-        RoundResult::from_bytes(&self.parameters, &result)?.verify(&CertifiedSum {
-            member_count,
-            commitment_sum,
-            key_digest: self.key_sum.compute_digest(),
-            masked_sum_digest: sum.compute_digest(),
-        })
-    }
-
-    /// Returns the sum of the honest upload.
-    pub fn compute_expected_sum(&self) -> Vec<i64> {
-        self.update.iter().copied().map(i64::from).collect()
-    }
-}
-
-struct MemoryUpload<'a>(ProvenUpload, &'a [u8]);
-
-impl StagedUpload for MemoryUpload<'_> {
-    fn proven_upload(&self) -> &ProvenUpload {
-        &self.0
-    }
-
-    fn read_range<'a>(&'a self, range: Range<usize>, _: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        Ok(&self.1[range])
     }
 }

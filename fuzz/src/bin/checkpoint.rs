@@ -3,24 +3,27 @@
 
 #![no_main]
 
-use onesum_crypto::{Commitment, RunningSum};
+use onesum_crypto::MaskedSum;
 use onesum_fuzz::rounds::{TestRound, build_round_seeds, select_round};
 
-onesum_fuzz::define_target!(build_round_seeds(TestRound::build_checkpoint), check_input);
+onesum_fuzz::define_target!(
+    build_round_seeds(|test| encode_checkpoint(test, &test.masked_sum)),
+    check_input
+);
+
+fn encode_checkpoint(test: &TestRound, sum: &MaskedSum) -> Vec<u8> {
+    let mut checkpoint = vec![0; MaskedSum::get_checkpoint_size(test.round.task().layout())];
+    sum.write_checkpoint(&mut checkpoint);
+    checkpoint
+}
 
 fn check_input(input: &[u8]) {
-    let (round, checkpoint) = select_round(input);
-    let Ok(sum) = RunningSum::from_checkpoint(&round.parameters, checkpoint) else {
-        return;
-    };
-    let mut total = RunningSum::new(&round.parameters);
-    total.merge(sum).unwrap();
-    let mut encoding = vec![0; checkpoint.len()];
-    total.write_checkpoint(&mut encoding);
-    assert_eq!(encoding, checkpoint);
-
-    let commitment_sum = Commitment::from_bytes(&checkpoint.as_chunks().0[1]).unwrap();
-    if let Ok(values) = round.publish_sum(total, commitment_sum) {
-        assert_eq!(values, round.compute_expected_sum());
+    let (test, checkpoint) = select_round(input);
+    let parameters = test.round.to_parameters();
+    if let Ok(sum) = MaskedSum::from_checkpoint(&parameters, checkpoint) {
+        let mut total = MaskedSum::new(&parameters);
+        total.add_sum(&sum).unwrap();
+        assert_eq!(encode_checkpoint(test, &total), checkpoint);
+        test.check_unmasking(&total, &test.replica_sums);
     }
 }

@@ -2,30 +2,25 @@
 
 #![no_main]
 
+use onesum_enclave::Platform;
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{Call, Reply};
-use onesum_enclave::{Provision, Secret, StoredState};
 use onesum_fuzz::decode_canonical;
 use onesum_fuzz::exchanges::EXCHANGES;
-use onesum_fuzz::vectors::FIXTURES;
-use onesum_protocol::{Digest, Document, Task};
+use onesum_protocol::{Document, Task};
 
 onesum_fuzz::define_target!(list_seeds(), check_input);
 
 fn list_seeds() -> Vec<Vec<u8>> {
-    let root_secret = Secret::from_bytes([1; 32]);
-    let provision = Provision::new(
-        &FIXTURES[2].trust,
-        root_secret,
-        StoredState::Missing,
-        Digest::default(),
-    );
+    let provision = EXCHANGES[0]
+        .replica
+        .platform()
+        .clone()
+        .load_provision()
+        .unwrap();
     let mut seeds = vec![encode_frame(&HostFrame::Provision(provision))];
     for exchange in EXCHANGES.iter() {
-        let (request, reply) = (
-            exchange.request.encode_call(exchange.replica.task()),
-            exchange.reply.to_bytes(),
-        );
+        let (request, reply) = (exchange.encode_call(), exchange.reply.to_bytes());
         seeds.extend([
             encode_frame(&HostFrame::Request(7, request.clone())),
             encode_frame(&EnclaveFrame::Reply(7, reply.clone())),

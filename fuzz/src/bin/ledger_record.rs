@@ -1,13 +1,14 @@
-//! A ledger value of any format version.
+//! A ledger value of any format version. It has one encoding.
 
 #![no_main]
 
 use onesum_fuzz::decode_canonical;
-use onesum_migrate::formats::{ClockV1, ClockV2, EarlierSchedule, RetentionV1, ScheduleV1};
+use onesum_migrate::formats::{BatchV1, BatchV2, RetentionV1};
 use onesum_protocol::Document;
 use onesum_state::ledger::{
-    Batch, BatchV1, Clock, CoveredPrefix, LeaseRecord, Lineage, LineageV1, LineageV2, NodeRecord,
-    RangeRecord, Refusals, Retention, RoundModel, Schedule,
+    Batch, Clock, CoveredPrefix, DecisionVersion, LeaseRecord, Lineage, LineageV1, LineageV2,
+    LinkRecord, NodeRecord, RangeRecord, Refusals, Retention, RoundModel, Schedule,
+    UnconfirmedStart,
 };
 
 struct Format {
@@ -15,29 +16,26 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 22] = [
+const FORMATS: [Format; 19] = [
     describe_format::<Batch, Batch>(),
-    describe_format::<BatchV1, Batch>(),
+    describe_format::<BatchV1, BatchV1>(),
+    describe_format::<BatchV2, BatchV2>(),
     describe_format::<Clock, Clock>(),
-    describe_format::<ClockV1, Clock>(),
-    describe_format::<ClockV2, Clock>(),
     describe_format::<CoveredPrefix, CoveredPrefix>(),
+    describe_format::<DecisionVersion, DecisionVersion>(),
     describe_format::<LeaseRecord, LeaseRecord>(),
     describe_format::<Lineage, Lineage>(),
     describe_format::<LineageV1, Lineage>(),
     describe_format::<LineageV2, Lineage>(),
+    describe_format::<LinkRecord, LinkRecord>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<RangeRecord, RangeRecord>(),
-    describe_format::<Refusals, Batch>(),
+    describe_format::<Refusals, Refusals>(),
     describe_format::<Retention, Retention>(),
-    describe_format::<RetentionV1, Retention>(),
+    describe_format::<RetentionV1, RetentionV1>(),
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),
-    describe_format::<ScheduleV1, Schedule>(),
-    describe_format::<EarlierSchedule<2>, Schedule>(),
-    describe_format::<EarlierSchedule<3>, Schedule>(),
-    describe_format::<EarlierSchedule<4>, Schedule>(),
-    describe_format::<EarlierSchedule<5>, Schedule>(),
+    describe_format::<UnconfirmedStart, UnconfirmedStart>(),
 ];
 
 onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);
@@ -61,7 +59,7 @@ const fn describe_format<Stored: Document, Current: Document + From<Stored>>() -
 
 /// Returns the valid encoding of `T` whose fields are all zero.
 fn build_seed<T: Document>() -> Vec<u8> {
-    (0..256)
+    (0..1024)
         .map(|size| [&T::MAGIC[..], &[T::VERSION], &vec![0; size]].concat())
         .find(|bytes| T::from_bytes(bytes).is_ok())
         .unwrap()

@@ -1,21 +1,24 @@
-//! An outcome certificate of either version. Its statement is signed again, to reach later checks.
+//! An outcome certificate of any version. Its statement is signed again, to reach later checks.
 
 #![no_main]
 
 use onesum_fuzz::decode_canonical;
 use onesum_fuzz::vectors::{FIXTURES, VECTORS, decode_hex};
 use onesum_protocol::v1::Unversioned;
-use onesum_protocol::{
-    Certificate, Document, MemberList, Outcome, Statement, VerifiedOutcome, Version,
-};
+use onesum_protocol::{Certificate, Document, MemberList, Outcome, VerifiedOutcome, Version};
 
 onesum_fuzz::define_target!(list_seeds(), check_input);
 
 fn list_seeds() -> impl Iterator<Item = Vec<u8>> {
-    [(0, "results"), (1, "results"), (1, "migrated_results")]
-        .into_iter()
-        .flat_map(|(index, field)| VECTORS[index][field].as_array().unwrap())
-        .map(|case| decode_hex(&case["outcome"]))
+    [
+        (0, "results"),
+        (1, "results"),
+        (1, "migrated_results"),
+        (2, "results"),
+    ]
+    .into_iter()
+    .flat_map(|(index, field)| VECTORS[index][field].as_array().unwrap())
+    .map(|case| decode_hex(&case["outcome"]))
 }
 
 fn check_input(input: &[u8]) {
@@ -31,14 +34,15 @@ fn check_input(input: &[u8]) {
     }
     for fixture in FIXTURES.iter() {
         let task = &fixture.trust.task;
-        if outcome.belongs_to(task)
+        let is_same_version = task.for_round(outcome.round()).version() == outcome.version;
+        if is_same_version
             && let Ok(verified) =
                 VerifiedOutcome::new(fixture.certify(outcome), task, outcome.round())
         {
             assert!(
                 outcome
                     .to_release()
-                    .is_none_or(|release| release.belongs_to(task))
+                    .is_none_or(|release| task.is_releasable(release.members.count))
             );
             assert!(verified.verify_chain(Some(&verified)).is_err());
             let audit = verified.audit_members(&MemberList::default().to_bytes());

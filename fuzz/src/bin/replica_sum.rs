@@ -1,29 +1,19 @@
-//! A released key. It has one encoding, and only the right one unmasks a sum.
+//! What a replica releases, behind a round index. It has one encoding, and unmasks no other sum.
 
 #![no_main]
 
-use std::sync::LazyLock;
+use onesum_crypto::ReplicaSum;
+use onesum_fuzz::rounds::{build_round_seeds, select_round};
 
-use onesum_crypto::{CertifiedSum, ClosedSum, KeySum};
-use onesum_fuzz::rounds::ROUNDS;
-
-static MASKED_SUM: LazyLock<ClosedSum> = LazyLock::new(|| {
-    let round = &ROUNDS[0];
-    let sum = round.validate_body(&round.claim, &round.body, usize::MAX);
-    sum.unwrap().close(1, &round.claim.commitment).unwrap()
-});
-
-onesum_fuzz::define_target!([ROUNDS[0].key_sum.to_bytes().to_vec()], check_input);
+onesum_fuzz::define_target!(
+    build_round_seeds(|test| test.replica_sums[0].to_bytes().to_vec()),
+    check_input
+);
 
 fn check_input(input: &[u8]) {
-    if let Some(key_sum) = KeySum::from_bytes(input) {
-        assert_eq!(*key_sum.to_bytes(), input);
-        let verdict = MASKED_SUM.decode_result(&key_sum).verify(&CertifiedSum {
-            member_count: 1,
-            commitment_sum: ROUNDS[0].claim.commitment,
-            key_digest: key_sum.compute_digest(),
-            masked_sum_digest: MASKED_SUM.compute_digest(),
-        });
-        assert_eq!(verdict.is_ok(), *ROUNDS[0].key_sum.to_bytes() == input);
+    let (test, bytes) = select_round(input);
+    if let Ok(sum) = ReplicaSum::from_bytes(&test.round.to_parameters(), 0, bytes) {
+        assert!(*sum.to_bytes() == bytes);
+        test.check_unmasking(&test.masked_sum, &[sum, test.replica_sums[1].clone()]);
     }
 }

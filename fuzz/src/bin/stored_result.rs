@@ -1,4 +1,4 @@
-//! A result file of either version, under a certificate for its digest, as a hostile aggregator can
+//! A result file of release 0.4 or earlier, under a certificate for its digest, as a hostile aggregator can
 //! obtain. Only the honest file verifies.
 
 #![no_main]
@@ -20,14 +20,16 @@ static OUTCOMES: LazyLock<[Outcome; 2]> = LazyLock::new(|| {
 
 static RESULTS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
     let mut results = list_published_documents("sum");
-    results[1].extend(include_bytes!("../../../test-vectors/v2/protocol-opening.bin"));
+    results[1].extend(include_bytes!(
+        "../../../test-vectors/v2/protocol-opening.bin"
+    ));
     results
 });
 
 onesum_fuzz::define_target!(RESULTS.clone(), check_input);
 
 fn check_input(input: &[u8]) {
-    let dimension = FIXTURES[0].trust.task.layout().dimension();
+    let dimension = FIXTURES[0].trust.task.parameters().dimension as usize;
     let Ok((values, opening)) = split_result(input, dimension) else {
         return;
     };

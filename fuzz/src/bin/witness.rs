@@ -5,25 +5,33 @@
 use std::sync::LazyLock;
 
 use onesum_fuzz::decode_canonical;
-use onesum_fuzz::vectors::{FIXTURES, list_epoch_documents};
+use onesum_fuzz::vectors::{EPOCH_VECTORS, FIXTURES, list_cases};
 use onesum_protocol::{Document, Witness};
 
-static SEEDS: LazyLock<Vec<Vec<u8>>> =
-    LazyLock::new(|| list_epoch_documents("witnesses", "witness"));
+/// For versions 2 and 3. The first of each has every field, and every valid signature of the others.
+static SEEDS: LazyLock<[Vec<Vec<u8>>; 2]> = LazyLock::new(|| {
+    (EPOCH_VECTORS.each_ref()).map(|vectors| list_cases(vectors, "witnesses", "witness"))
+});
 
-/// The first seed has every field, and every valid signature of the others.
-static COMPLETE: LazyLock<Witness> = LazyLock::new(|| Witness::from_bytes(&SEEDS[0]).unwrap());
-
-onesum_fuzz::define_target!(SEEDS.clone(), check_input);
+onesum_fuzz::define_target!(SEEDS.concat(), check_input);
 
 fn check_input(input: &[u8]) {
     let Some(witness) = decode_canonical::<Witness>(input) else {
         return;
     };
-    if witness.verify(&FIXTURES[1].trust).is_ok() {
-        assert!(COMPLETE.epochs.0.starts_with(&witness.epochs.0));
-        assert!(witness.outcome.is_none() || witness.outcome == COMPLETE.outcome);
-        assert!(witness.descriptor.is_none() || witness.descriptor == COMPLETE.descriptor);
-        assert!(witness.find_last_round() <= COMPLETE.find_last_round());
+    for (seeds, fixture) in SEEDS.iter().zip([&FIXTURES[1], &FIXTURES[3]]) {
+        if witness.verify(&fixture.trust).is_ok() {
+            let complete = Witness::from_bytes(&seeds[0]).unwrap();
+            assert!(complete.epochs.links().starts_with(witness.epochs.links()));
+            assert!(
+                complete
+                    .epochs
+                    .legacy_epochs()
+                    .starts_with(witness.epochs.legacy_epochs())
+            );
+            assert!(witness.outcome.is_none() || witness.outcome == complete.outcome);
+            assert!(witness.descriptor.is_none() || witness.descriptor == complete.descriptor);
+            assert!(witness.find_last_round() <= complete.find_last_round());
+        }
     }
 }
