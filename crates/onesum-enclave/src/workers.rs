@@ -100,8 +100,10 @@ impl JobQueue {
                 state.running_bytes > 0 && state.running_bytes + memory_bytes > MAX_RUNNING_BYTES
             })
         };
-        let mut state = (self.has_changed.wait_while(lock_mutex(&self.state), must_wait))
-            .unwrap_or_else(PoisonError::into_inner);
+        let mut state = (self
+            .has_changed
+            .wait_while(lock_mutex(&self.state), must_wait))
+        .unwrap_or_else(PoisonError::into_inner);
         let (memory_bytes, job) = state.jobs.pop_front().expect("the queue has a job");
         state.running_bytes += memory_bytes;
         drop(state);

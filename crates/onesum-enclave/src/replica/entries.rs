@@ -104,8 +104,9 @@ impl Replica {
         let holder = self.derive_holder(task_id, round, model_digest)?;
         let (workers, hash_key) = (self.workers.clone(), self.boot_nonce);
         // A sum takes twice as much memory as its encoding, at most.
- let memory_bytes = MAX_THREAD_COUNT * 2 * ReplicaSum::get_encoded_size(&holder.round.to_parameters());
- Ok(Answer::from_job(memory_bytes, move || {
+        let memory_bytes =
+            MAX_THREAD_COUNT * 2 * ReplicaSum::get_encoded_size(&holder.round.to_parameters());
+        Ok(Answer::from_job(memory_bytes, move || {
             accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
         }))
     }
