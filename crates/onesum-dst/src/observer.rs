@@ -58,7 +58,9 @@ impl Observer {
     async fn send_random_requests(&self, index: usize, phones: &Phones) {
         loop {
             sleep_randomly(REQUEST_INTERVAL_MS).await;
-            let rounds = self.cluster.get_first_round().0..=self.cluster.get_last_round().0;
+            // An epoch's first round opens only once the replicas have signed its link.
+            let first_round = self.cluster.get_first_round().0;
+            let rounds = first_round..=self.cluster.get_last_round().0.max(first_round);
             let round = match rounds.clone().nth_back(1) {
                 Some(closed_round) if rand::random() => RoundNumber(closed_round),
                 _ => RoundNumber(rand::random_range(rounds)),
