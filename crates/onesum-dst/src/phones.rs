@@ -79,7 +79,7 @@ impl Phones {
             result = submission => Some(result),
             () = sleep(plan.upload_duration), if plan.behavior == Behavior::DropsOutDuringUpload => None,
         };
-        let attempt_result = self.classify_attempt(number, result.as_ref());
+        let attempt_result = self.classify_attempt(&round, plan, result.as_ref());
         let receipt = result.and_then(Result::ok);
         let mut download = None;
         if let Some(receipt) = &receipt {
@@ -210,10 +210,16 @@ impl Phones {
         }
     }
 
+    /// Counts the replicas for which `round` has no key, or one that they have lost.
+    fn count_stale_keys(&self, round: &Round) -> usize {
+        (self.cluster.replicas.iter().zip(round.round_keys()))
+            .filter(|(replica, key)| !key.iter().any(|key| replica.has_round_key(round, key)))
+            .count()
+    }
+
     fn classify_attempt(
         &self,
-        round: RoundNumber,
-        result: Option<&Result<Receipt, ClientError>>,
+        round: &Round, plan: PhonePlan, result: Option<&Result<Receipt, ClientError>>,
     ) -> AttemptResult {
         match result {
             None => AttemptResult::DroppedOut,
@@ -222,8 +228,14 @@ impl Phones {
             // No node can give a verdict in a round whose member list a rollback has removed.
             Some(Err(error))
                 if error.code() == Some(ErrorCode::OutcomeLost)
-                    && self.cluster.rollbacks.may_have_lost_result(round) =>
+                    && self.cluster.rollbacks.may_have_lost_result(round.number()) => { AttemptResult::DroppedOut }
+            // Only the real client prepares another upload. One unusable envelope must not need that.
+            Some(Err(error))
+                if error.code() == Some(ErrorCode::StaleRoundKeys)
+                    && plan.behavior != Behavior::Unmodified
+                    && self.count_stale_keys(round) + usize::from(plan.behavior == Behavior::DamagedEnvelope) > 1 =>
             {
+                trace::add_count("phones with too few usable envelopes", 1);
                 AttemptResult::DroppedOut
             }
             Some(Err(error)) => error.into(),

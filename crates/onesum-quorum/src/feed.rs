@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_protocol::{MemberSet, PublicKey, RoundNumber};
+use tokio::time::sleep;
 
 use crate::repair::ReplicaBatches;
 use crate::{BatchSource, Quorum, ReplicaError, RoundMembers, SharedMembers};
@@ -21,6 +23,11 @@ const MAX_REPLIES_WITHOUT_PROGRESS: u32 = 3;
 
 /// A replica has accumulators for this many rounds, from its next one on.
 const ACCUMULATOR_COUNT: u64 = 2;
+
+/// The wait after a failed repair doubles within these bounds. Each attempt makes every other replica
+/// forward hundreds of envelopes, and a hostile replica can let all of them fail.
+const MIN_REPAIR_DELAY: Duration = Duration::from_millis(500);
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(8);
 
 /// A round whose member list is final.
 pub(crate) struct ClosedRound<'a> {
@@ -103,16 +110,33 @@ impl Quorum {
 
     async fn run_replica_feeder(&self, replica_index: u8, source: &dyn BatchSource) -> Infallible {
         let (mut wakeups, mut states) = (self.0.feeder_wakeups.subscribe(), self.subscribe_state());
-        let mut checked = CheckedMembers::default();
+        let (mut checked, mut repair_delay) = (CheckedMembers::default(), MIN_REPAIR_DELAY);
         loop {
-            if self.list_replicas().contains(&replica_index)
-                && let Err(error) = self.feed_replica(replica_index, source, &mut checked).await
-            {
+            let result = match self.list_replicas().contains(&replica_index) {
+                true => self.feed_replica(replica_index, source, &mut checked).await,
+                false => Ok(()),
+            };
+            if let Err(error) = &result {
                 tracing::debug!(replica_index, %error, "feeding stopped");
             }
+            let mut delay = Duration::ZERO;
+            match result {
+                Ok(()) => repair_delay = MIN_REPAIR_DELAY,
+                Err(ReplicaError::SeedsUnavailable | ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
+                    (delay, repair_delay) = (repair_delay, MAX_REPAIR_DELAY.min(2 * repair_delay));
+                }
+                Err(_) => {}
+            }
+            
+            let wait_for_wakeup = async {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                wakeups.changed().await
+            };
             tokio::select! {
                 biased;
-                _ = wakeups.changed() => {}
+                _ = wait_for_wakeup => {}
                 _ = states.changed() => {}
             }
         }

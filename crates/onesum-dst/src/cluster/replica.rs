@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use onesum_enclave::message::{Call, CallKind, Reply, Request};
 use onesum_log::{self as log, Command};
-use onesum_protocol::{Digest, Document};
+use onesum_protocol::{Digest, Document, Round, RoundPublicKey};
 use onesum_quorum::testing::{DiskSnapshot, ReplicaFault, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ pub struct ReplicaHost {
     index: usize,
     /// Held from the start of a call until its reply.
     queue: tokio::sync::Mutex<()>,
+/// Held while a batch is checked. The batches that wait for it end with their connections.
+worker: tokio::sync::Mutex<()>,
     state: Mutex<HostState>,
 }
 
@@ -51,12 +53,20 @@ impl ReplicaHost {
         Self {
             index,
             queue: Default::default(),
+worker: Default::default(),
             state: state.into(),
         }
     }
 
     pub fn get_original(&self) -> Arc<TestReplica> {
         self.state.lock().original.clone()
+    }
+
+    /// Whether the original instance has the private key of `round_key`, in round `round`.
+    pub fn has_round_key(&self, round: &Round, round_key: &RoundPublicKey) -> bool {
+        let (task_id, round) = (round.task().id(), round.number());
+        let reply = (self.get_original()).handle_request(&Request::DescribeRound { task_id, round });
+        matches!(reply, Reply::Descriptor { round_key: Some(key), .. } if key.statement.public_key == round_key.to_bytes())
     }
 
     /// Permits a link at every instance.
@@ -133,7 +143,8 @@ impl ReplicaHost {
         let is_job = CallKind::from_encoded(frame) == CallKind::Job;
         let wait_for_turn = async {
             if let Request::SignBatch { uploads, .. } = &request {
-                join_all(
+let _worker = self.worker.lock().await;
+join_all(
                     uploads
                         .iter()
                         .map(|_| network.run_work(host, Work::UploadCheck)),
