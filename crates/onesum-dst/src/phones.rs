@@ -219,7 +219,9 @@ impl Phones {
 
     fn classify_attempt(
         &self,
-        round: &Round, plan: PhonePlan, result: Option<&Result<Receipt, ClientError>>,
+        round: &Round,
+        plan: PhonePlan,
+        result: Option<&Result<Receipt, ClientError>>,
     ) -> AttemptResult {
         match result {
             None => AttemptResult::DroppedOut,
@@ -228,12 +230,17 @@ impl Phones {
             // No node can give a verdict in a round whose member list a rollback has removed.
             Some(Err(error))
                 if error.code() == Some(ErrorCode::OutcomeLost)
-                    && self.cluster.rollbacks.may_have_lost_result(round.number()) => { AttemptResult::DroppedOut }
+                    && self.cluster.rollbacks.may_have_lost_result(round.number()) =>
+            {
+                AttemptResult::DroppedOut
+            }
             // Only the real client prepares another upload. One unusable envelope must not need that.
             Some(Err(error))
                 if error.code() == Some(ErrorCode::StaleRoundKeys)
                     && plan.behavior != Behavior::Unmodified
-                    && self.count_stale_keys(round) + usize::from(plan.behavior == Behavior::DamagedEnvelope) > 1 =>
+                    && self.count_stale_keys(round)
+                        + usize::from(plan.behavior == Behavior::DamagedEnvelope)
+                        > 1 =>
             {
                 trace::add_count("phones with too few usable envelopes", 1);
                 AttemptResult::DroppedOut

@@ -122,12 +122,14 @@ impl Quorum {
             let mut delay = Duration::ZERO;
             match result {
                 Ok(()) => repair_delay = MIN_REPAIR_DELAY,
-                Err(ReplicaError::SeedsUnavailable | ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
+                Err(
+                    ReplicaError::SeedsUnavailable | ReplicaError::Refused(Refusal::NeedSeeds(_)),
+                ) => {
                     (delay, repair_delay) = (repair_delay, MAX_REPAIR_DELAY.min(2 * repair_delay));
                 }
                 Err(_) => {}
             }
-            
+
             let wait_for_wakeup = async {
                 if !delay.is_zero() {
                     sleep(delay).await;

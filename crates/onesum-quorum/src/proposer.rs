@@ -170,6 +170,17 @@ impl Quorum {
         if let Some(reply) = self.recall_adoption(call) {
             return Ok(Response(Ok(reply)));
         }
+        // A process that still answers at the joining index must not complete the quorum. The others
+        // would then have none if the new process were removed again.
+        if let log::Request::CastVote {
+            command: Command::Join(offer),
+            lock: None,
+            ..
+        } = &call.request
+            && offer.replica_index() == replica_index
+        {
+            return Err(ReplicaError::NotMember);
+        }
         let send_request = || self.send_request(replica_index, Request::Log(call.request.clone()));
         let reply = match (send_request().await, closed_round) {
             (Err(ReplicaError::Refused(Refusal::NeedEntries(progress))), Some(closed_round)) => {

@@ -23,8 +23,8 @@ pub struct ReplicaHost {
     index: usize,
     /// Held from the start of a call until its reply.
     queue: tokio::sync::Mutex<()>,
-/// Held while a batch is checked. The batches that wait for it end with their connections.
-worker: tokio::sync::Mutex<()>,
+    /// Held while a batch is checked. The batches that wait for it end with their connections.
+    worker: tokio::sync::Mutex<()>,
     state: Mutex<HostState>,
 }
 
@@ -53,7 +53,7 @@ impl ReplicaHost {
         Self {
             index,
             queue: Default::default(),
-worker: Default::default(),
+            worker: Default::default(),
             state: state.into(),
         }
     }
@@ -65,7 +65,8 @@ worker: Default::default(),
     /// Whether the original instance has the private key of `round_key`, in round `round`.
     pub fn has_round_key(&self, round: &Round, round_key: &RoundPublicKey) -> bool {
         let (task_id, round) = (round.task().id(), round.number());
-        let reply = (self.get_original()).handle_request(&Request::DescribeRound { task_id, round });
+        let reply =
+            (self.get_original()).handle_request(&Request::DescribeRound { task_id, round });
         matches!(reply, Reply::Descriptor { round_key: Some(key), .. } if key.statement.public_key == round_key.to_bytes())
     }
 
@@ -143,8 +144,8 @@ worker: Default::default(),
         let is_job = CallKind::from_encoded(frame) == CallKind::Job;
         let wait_for_turn = async {
             if let Request::SignBatch { uploads, .. } = &request {
-let _worker = self.worker.lock().await;
-join_all(
+                let _worker = self.worker.lock().await;
+                join_all(
                     uploads
                         .iter()
                         .map(|_| network.run_work(host, Work::UploadCheck)),

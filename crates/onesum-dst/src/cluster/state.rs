@@ -198,7 +198,6 @@ impl Cluster {
             }
         }
         *self.first_round.lock() = *get_round_range(request.to_proposal().recovery_count).start();
-        self.timeline.lock().forget_rounds();
         self.observe_open_round(&self.get_ledger()).await;
     }
 
@@ -308,6 +307,10 @@ impl Cluster {
             *latest = Arc::clone(&head.trust);
         }
         let round = head.open_round();
+        if self.get_last_round() < self.get_first_round() && round >= self.get_first_round() {
+            // A recovery ends the earlier epoch's open round.
+            self.timeline.lock().forget_rounds();
+        }
         if self
             .timeline
             .lock()

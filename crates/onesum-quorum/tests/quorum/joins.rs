@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use onesum_enclave::message::Reply;
+use onesum_enclave::message::{Reply, Request};
 use onesum_log as log;
 use onesum_protocol::{AbortReason, Digest, Hashable};
 use onesum_quorum::ReplicaError;
@@ -119,6 +119,22 @@ async fn replacement_that_cannot_join_does_not_displace_the_original() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn original_at_the_same_address_does_not_vote_for_its_replacement() {
+    let (enclave, quorum, round) = start_round().await;
+    enclave.replicas[3].stop();
+    let (mut links, replacement) = (enclave.to_links(), enclave.replicas[0].start_replacement());
+    links[0] = build_link(Arc::clone(&links[0]), move |request, reply| {
+        let other_reply = replacement.handle_request(request);
+        if let Request::GetStatus { .. } | Request::Log(log::Request::OfferKey { .. }) = request {
+            *reply = other_reply;
+        }
+    });
+    let states = connect_links(&enclave, links).probe_replicas().await;
+    assert_eq!(states[0], Err(ReplicaError::NotMember));
+    abort_round(&quorum, &round).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_that_return_to_their_former_hosts_form_no_quorum() {
     let (enclave, _, round) = start_round().await;
     let mut replicas = enclave.replicas.clone();
@@ -213,10 +229,7 @@ async fn invalid_offer_is_reported_and_not_proposed() {
     let (enclave, _, _) = start_round().await;
     enclave.replicas[0].wipe();
     let votes = RequestCounter::new(|request| {
-        matches!(
-            request,
-            onesum_enclave::message::Request::Log(log::Request::CastVote { .. })
-        )
+        matches!(request, Request::Log(log::Request::CastVote { .. }))
     });
     let mut links = votes.wrap_links(&enclave);
     links[0] = build_link(Arc::clone(&links[0]), |_, reply| {

@@ -46,6 +46,29 @@ async fn three_replacements_without_a_repair_lose_the_seeds_and_no_replica_is_he
 }
 
 #[tokio::test(start_paused = true)]
+async fn failed_repair_is_repeated_ever_less_often() {
+    let (enclave, _, round) = start_round().await;
+    let cohort = Cohort::new(&enclave, &round, 0..1);
+    let forwards = RequestCounter::new(|request| matches!(request, Request::ForwardSeeds { .. }));
+    let quorum = forwards.connect(&enclave);
+    enclave.replicas[0].wipe();
+    assert_all_vote(&quorum).await;
+    (enclave.replicas[2..].iter()).for_each(|replica| replica.stop());
+    let wake_feeder = async {
+        for _ in 0..200 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            quorum.wake_feeder();
+        }
+    };
+    tokio::select! {
+        never = quorum.run_feeder(&*cohort.source) => match never {},
+        () = wake_feeder => {}
+    }
+    // After 0, 0.5, 1.5, 3.5, 7.5 and 15.5 s.
+    assert_eq!(forwards.take_count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
 async fn six_replicas_survive_the_loss_of_two_disks_at_once_three_times() {
     let (enclave, quorum, round) = start_round_with(6).await;
     let cohort = Cohort::new(&enclave, &round, 0..1_000);

@@ -1,0 +1,65 @@
+# The aggregator's client of the decision log
+
+Format 3 and the decision log replaced almost every call of `onesum-quorum`. This entry has the choices that the
+specifications leave to the client. Times are in round trips, counted on a paused clock by the tests in
+`crates/onesum-quorum/tests/quorum`.
+
+## From the deadline to the outcome
+
+The target is 0.5 s. A direct use of `Proposer` takes 13 sequential round trips: the release's description, five for each of
+the two commands, the sums, and the seed shares.
+
+| Change | Saves |
+|---|--:|
+| A member that is known to hold the state gets no `AdoptState` before the vote. Its lock then comes with its refusal instead | 2 |
+| The seed shares are fetched beside the sums | 1 |
+| **Total** | **10 remain** |
+
+The release names no masked sum, so its six round trips overlap the addition of the checkpoints. Computing the release in the
+aggregator would save one more, but needs every batch's summed rows in memory or a second read of the blobs.
+
+## Whom to ask for a batch
+
+| Option | Calls for each batch of four replicas | With a hung replica |
+|---|--:|---|
+| Ask all, take the first quorum | 4, of which 3 verify, or a hung verifier stalls the batch | No delay |
+| **Ask a quorum by load, and hedge** | 3, of which 2 verify | One batch in 5 s waits 250 ms, until a probe fails |
+
+The replicas are the CPU bottleneck, so the first option's extra verifier would cost about 40% of the capacity. That is an estimate from the calls' costs.
+
+Validation queries had a budget of hedges, because one query gives no hint whether a slow reply is overload. A batch has three calls,
+so the others are the hint. A call is hedged only once it is three times slower than the batch's answered calls and the recent verifiers,
+and only while no more calls are outstanding than other replicas could replace. The test of 1, 48 and 128 aggregators on overloaded replicas keeps
+the old limits without a budget.
+
+A rejection by one replica is usually true, and the second one is already under way. So a dissenter is replaced only when no call
+is left that could confirm it. A liar then costs its batch one more round trip, and is asked last for 30 s.
+
+## When a repair is stored
+
+A repair must be durable before its recipient counts as holding the seeds, and one forwarder may lie.
+
+| Option | Problem |
+|---|---|
+| Append, then store | After a crash between the two, the replica has summed seeds that it can never forward |
+| Store, then append, and overwrite after a refusal | A deposed leader can overwrite a good repair with a false one |
+| Store each sender's envelopes | The stores need a listing, and a false value stays for good |
+| **Have the recipient check them, store, then append** | Two more decapsulations for each member |
+
+The same check repairs rounds for which the replica has no accumulator yet. Repairs that a signer needed at intake are part of the stored
+batch: without them, an upload from before two joins would be lost at the third, although it has a quorum's votes.
+
+## Joins
+
+The probe proposes them. Each index has a token bucket of four joins, with one more every 15 s.
+
+The first version charged an index whenever a client saw its key change. With three aggregators that took turns, each saw two
+joins as one, and the test counted 9 joins in 60 s instead of 7. A client now charges the difference of the epochs.
+
+## Wrong guesses
+
+- `fetch_state` first took any quorum of replies. A removed process answered for its old state before the client had heard of the join, and
+  so completed a quorum. The replies must be for one state.
+- The cache of batches was checked only against the member list. A restored ledger can have the same members in other batches, and
+  the feed then reset each replica without end.
+- Equal outcomes no longer imply equal commands, since two proposers can collect different seed shares. Such proposers may open a ballot.
