@@ -40,6 +40,16 @@ Such a replica now joins in a later log epoch, and catches up only from peers th
 
 Ledger marks use the same rule. I did not time the change by itself.
 
+## The base of a recovery
+
+Owners could once sign an epoch from nothing, and every earlier certificate still verified under the trust file. Now a certificate needs its link, and a recovery needs a
+certified state. I first kept that state only in the ledger and in backups. Two tests on real processes showed what was missing:
+
+| Loss | What happened | Now |
+|---|---|---|
+| The ledger and every replica, without a backup | The recovery signed a second genesis, and the published rounds in the stores no longer verified | Maintenance keeps the latest state in the stores |
+| A second installation had signed its own genesis, and a backup of the first was restored | The recovery continued the ledger's chain, which had no outcome | It continues the latest state that loses no known outcome and no roster change |
+
 ## The map of a recovery
 
 A recovery continued the map of its ledger. If that ledger was old and every replica was lost, no mark showed the later map, so a raised retention fell and results were deleted.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_protocol::{
-    Digest, EpochChain, Hashable, OWNER_THRESHOLD, ROUNDS_PER_RECOVERY, SigningKey, Trust, Version,
-    Witness, generate_secret,
+    Digest, EpochChain, Hashable, LinkKind, OWNER_THRESHOLD, ROUNDS_PER_RECOVERY, SignedLink,
+    SigningKey, Trust, Version, Witness, generate_secret,
 };
 use onesum_quorum::{CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
 use onesum_state::ledger::{Head, begins_epoch, compute_epoch_digest};
-use onesum_state::recovery::{LedgerSummary, read_log_state};
+use onesum_state::recovery::{LedgerSummary, read_archived_states, read_log_state};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
 use tokio::time::sleep;
@@ -106,19 +106,32 @@ impl Admin {
         let requests = Vec::from_iter(head.links.pending.iter().chain(known_request));
         let recorded = read_log_state(self.get_ledger()).await?;
         let (anchor, held_chain) = (head.trust.to_anchor()?, head.trust.task.to_chain());
+        self.get_stores().apply_map(&head.map.value)?;
+        // The stores may be stopped or lost. `onesum restore` has then given the ledger their state, if they had one.
+        let archived = read_archived_states(self.get_blobs(), &anchor).await;
         let known_states: Vec<_> = (requests
             .iter()
             .filter_map(|request| find_base_state(request)))
         .chain(recorded.as_ref().map(|record| &record.value))
         .filter_map(|certified| VerifiedState::verify(&anchor, certified).ok())
+        .chain(archived.unwrap_or_default())
         .collect();
-        // A fork would turn the ledger's published rounds into a gap, but a replica accepts no earlier state.
-        let continues_ledger = |state: &&VerifiedState| {
-            let mut links = state.chain().links().iter().map(|signed| &signed.link);
-            (held_chain.links().last()).is_none_or(|last| links.any(|link| *link == last.link))
+        // A fork must lose no known outcome and no roster change. A replica accepts no earlier state than its own.
+        let replica_outcomes =
+            (inspection.list_records()).filter_map(|(_, one)| one.last_outcome.as_ref());
+        let outcomes = Vec::from_iter(replica_outcomes.chain(head.last_certificate()));
+        let is_lossless = |state: &&VerifiedState| {
+            let links = state.chain().links();
+            let is_kept = |held: &SignedLink| {
+                held.link.proposal.kind != LinkKind::RosterChange
+                    || links.iter().any(|signed| signed.link == held.link)
+            };
+            held_chain.links().iter().all(is_kept)
+                && (head.trust.task.with_chain(state.chain()))
+                    .is_ok_and(|task| outcomes.iter().all(|outcome| outcome.belongs_to(&task)))
         };
         let preferred =
-            (known_states.iter().filter(continues_ledger)).chain(inspection.find_latest_state());
+            (known_states.iter().filter(is_lossless)).chain(inspection.find_latest_state());
         let base_state = select_latest(preferred).or(select_latest(known_states.iter()));
 
         let witness = head.merge_witnesses().unwrap_or_default();

@@ -7,6 +7,7 @@ use onesum_state::blobs::{
     RESULTS, list_archive_directories, list_round_blobs, needs_repair, parse_round,
 };
 use onesum_state::ledger::RoundLog;
+use onesum_state::recovery::archive_log_state;
 use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, RepairReport,
 };
@@ -51,6 +52,10 @@ impl VerifiedLedger<'_> {
             total
                 .unrecoverable
                 .extend(select_listed(blobs, report.unrecoverable).await?);
+        }
+        // A failure shows below, with its store.
+        if let Err(error) = archive_log_state(&*self.marks.ledger, blobs).await {
+            tracing::debug!(%error, "cannot write the log's state to the stores");
         }
         // This also reaches the stores outside the archive, and its errors name their remedies.
         let mut failures = self.marks.stores.write_map(&head.map.value).await?;

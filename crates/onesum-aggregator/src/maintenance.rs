@@ -14,7 +14,7 @@ use onesum_state::blobs::{
     needs_repair, parse_round,
 };
 use onesum_state::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
-use onesum_state::recovery::LedgerMarks;
+use onesum_state::recovery::{LedgerMarks, archive_log_state};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{
     BlobError, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, Ledger,
@@ -110,6 +110,9 @@ impl Maintenance {
         tokio::try_join!(
             self.repeat_step(|head, _| async move {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
+            }),
+            self.repeat_step(|_, _| async {
+                Ok(archive_log_state(&*self.ledger, &self.blobs).await?)
             }),
             self.repeat_step(|head, _| self.delete_finished_blobs(head, CHECKPOINTS)),
             self.repeat_step(|head, _| self.delete_finished_blobs(head, BATCHES)),

@@ -15,6 +15,8 @@ pub const CHECKPOINTS: &str = "checkpoints";
 pub const BATCHES: &str = "batches";
 /// Sums, member lists and published models, kept for `retained_rounds`.
 pub const RESULTS: &str = "results";
+/// The latest certified state of the replicas' log. Its chain verifies every certificate.
+pub const LOG_STATES: &str = "log-states";
 /// Outcome certificates.
 pub const OUTCOMES: &str = "outcomes";
 

@@ -9,7 +9,9 @@ use onesum_state::StateError;
 use onesum_state::blobs::build_model_directory;
 use onesum_state::certificates::read_latest_certificate;
 use onesum_state::ledger::{Head, build_witness, run_transaction};
-use onesum_state::recovery::{LedgerMarks, record_log_state, store_log_state};
+use onesum_state::recovery::{
+    LedgerMarks, read_archived_states, record_log_state, store_log_state,
+};
 use onesum_storage::{LedgerId, StoreAddress};
 
 use super::contents::{BackupReport, copy_blobs};
@@ -77,6 +79,10 @@ impl Admin {
             restore_records(&marks, &register, manifest).await?;
         }
         let copy = async {
+            let anchor = marks.trust.file().to_anchor()?;
+            for state in read_archived_states(self.get_blobs(), &anchor).await? {
+                store_log_state(self.get_ledger(), state.certified()).await?;
+            }
             let report = match &mut backup {
                 Some((directory, manifest)) => {
                     Some(self.restore_blobs(&marks, directory, manifest).await?)

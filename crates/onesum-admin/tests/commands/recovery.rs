@@ -2,10 +2,31 @@
 
 use onesum_admin::{AdminError, ConfigurationChange, LostResults, RestoreOptions, ResultRetention};
 use onesum_protocol::{Digest, Document, RoundNumber, Witness};
-use onesum_state::ledger::keys;
+use onesum_quorum::Quorum;
+use onesum_state::ledger::{Head, LedgerTrust, keys};
+use onesum_state::recovery::record_log_state;
 use onesum_storage::{Ledger, StoreId, Transaction};
 
 use crate::harness::*;
+
+/// Has the replicas abort the pending round, and records that as a finalizer does.
+async fn record_outcome(deployment: &Deployment) {
+    let trust = LedgerTrust::new(deployment.connect().read_trust().await.unwrap());
+    let (ledger, links) = (&*deployment.ledger, deployment.enclave.to_links());
+    let head = Head::read_required(ledger, &trust).await.unwrap();
+    let quorum = Quorum::with_links(trust.file().clone(), links);
+    let announcement = quorum.fetch_announcement(head.pending_round()).await;
+    let round = announcement.unwrap().verify(&head.trust).unwrap();
+    let (fixture, previous_digest) = (&deployment.enclave.fixture, head.compute_chain_digest());
+    let outcome = fixture.build_aborted_outcome(&round, previous_digest, &Default::default());
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
+    record_log_state(ledger, &trust, &quorum).await.unwrap();
+    let close = head.build_close(round.number().next(), head.clock.value);
+    let _applied = ledger
+        .commit(head.record_outcome(close, &certificate))
+        .await
+        .unwrap();
+}
 
 fn lose_replicas(deployment: &Deployment) {
     let replicas = &deployment.enclave.replicas;
@@ -84,8 +105,12 @@ async fn a_recovery_extends_the_ledger_and_supersedes_a_fork_and_every_witnessed
     // A copy with its own replicas has recovered once, and its owners have signed a second recovery.
     let copy = Deployment::start().await;
     copy.recover().await;
+    for _ in 0..2 {
+        record_outcome(&copy).await;
+    }
     let fork_request = copy.permit_recovery().await;
     deployment.recover().await;
+    record_outcome(&deployment).await;
     let link_digest = admin.read_trust().await.unwrap().task.link_digest();
     lose_replicas(&deployment);
     let inspection = admin.inspect_replicas().await.unwrap();
@@ -106,6 +131,31 @@ async fn a_recovery_extends_the_ledger_and_supersedes_a_fork_and_every_witnessed
     let halt = Transaction::new().put(keys::ROLLBACK, witness.to_bytes());
     let _unconditional = deployment.ledger.commit(halt).await.unwrap();
     assert_eq!(plan_recovery(None).await, (link_digest, 8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_continues_a_fork_that_has_outcomes_if_the_ledger_has_none() {
+    let (original, copy) = (Deployment::start().await, Deployment::start().await);
+    let directory = tempfile::tempdir().unwrap();
+    original.recover().await;
+    record_outcome(&original).await;
+    let admin = original.connect();
+    let ledger = admin.verify_ledger().await.unwrap();
+    (ledger
+        .write_backup(directory.path(), ResultRetention::All)
+        .await)
+        .unwrap();
+
+    copy.recover().await;
+    let options = RestoreOptions {
+        backup: Some(directory.path().into()),
+        store_addresses: Vec::new(),
+    };
+    let error = copy.connect().restore(options).await.unwrap_err();
+    assert!(matches!(error, AdminError::Halted), "{error}");
+    copy.recover().await;
+    let task = copy.connect().read_trust().await.unwrap().task;
+    assert_eq!(task.epoch().unwrap().gap_start, RoundNumber(1_000_000_002));
 }
 
 #[tokio::test(start_paused = true)]

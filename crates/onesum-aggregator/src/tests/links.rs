@@ -13,6 +13,7 @@ use onesum_protocol::{
 use onesum_quorum::testing::TestReplicas;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_state::ledger::keys;
+use onesum_state::recovery::read_archived_states;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
 use tokio::sync::Notify;
@@ -126,23 +127,17 @@ async fn concurrent_nodes_complete_one_genesis_once_every_replica_is_up() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_genesis_is_completed_after_a_crash_at_any_call() {
+/// Crashes a node at each call with which it completes the pending link of a cluster from `prepare`.
+async fn check_every_crash(
+    prepare: impl AsyncFn() -> Cluster,
+    link_count: usize,
+    round: RoundNumber,
+) {
     for call_count in 0.. {
-        let cluster = create_cluster_without_genesis(4);
+        let cluster = prepare().await;
         let has_reached_write = crash_during_link(&cluster, call_count).await;
-        cluster
-            .enclave
-            .replicas
-            .iter()
-            .for_each(|replica| replica.restart());
-        assert_nodes_work(
-            &cluster,
-            &[cluster.start_node().await],
-            1,
-            RoundNumber::FIRST,
-        )
-        .await;
+        (cluster.enclave.replicas.iter()).for_each(|replica| replica.restart());
+        assert_nodes_work(&cluster, &[cluster.start_node().await], link_count, round).await;
         if has_reached_write {
             assert!(call_count >= 12, "each replica offers, signs and adopts");
             return;
@@ -151,32 +146,66 @@ async fn a_genesis_is_completed_after_a_crash_at_any_call() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_genesis_is_completed_after_a_crash_at_any_call() {
+    check_every_crash(
+        async || create_cluster_without_genesis(4),
+        1,
+        RoundNumber::FIRST,
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_is_completed_after_a_crash_at_any_call() {
-    for call_count in 0.. {
+    let prepare = async || {
         let mut cluster = Cluster::new(2);
-        cluster.enclave.replicas[..2]
-            .iter()
-            .for_each(|replica| replica.wipe());
+        (cluster.enclave.replicas[..2].iter()).for_each(|replica| replica.wipe());
         let request = cluster.begin_recovery(&[]).await;
         cluster.enclave.permit_link(&request);
-        let has_reached_write = crash_during_link(&cluster, call_count).await;
         cluster
-            .enclave
-            .replicas
-            .iter()
-            .for_each(|replica| replica.restart());
-        assert_nodes_work(
-            &cluster,
-            &[cluster.start_node().await],
-            2,
-            FIRST_RECOVERED_ROUND,
-        )
-        .await;
-        if has_reached_write {
-            assert!(call_count >= 12, "each replica offers, signs and adopts");
-            return;
-        }
-    }
+    };
+    check_every_crash(prepare, 2, FIRST_RECOVERED_ROUND).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_continues_the_state_in_the_stores_after_the_loss_of_the_ledger_and_every_replica()
+ {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    let (blobs, anchor) = (
+        cluster.open_dependencies(&FaultInjector::new()).blobs,
+        cluster.trust().to_anchor().unwrap(),
+    );
+    wait_until_async("the stores hold only the latest state", async || {
+        let states = read_archived_states(&blobs, &anchor).await.unwrap();
+        matches!(&states[..], [state] if !state.certified().outcomes.is_empty())
+    })
+    .await;
+    crash(node).await;
+
+    (cluster.enclave.replicas.iter()).for_each(|replica| replica.stop());
+    (cluster.enclave.replicas.iter()).for_each(|replica| replica.wipe());
+    cluster.replace_ledger().await;
+    cluster.recover_task().await;
+    let node = cluster.start_node().await;
+    assert_eq!(
+        cluster
+            .fetch_outcome(&node, RoundNumber::FIRST)
+            .await
+            .outcome(),
+        outcome.outcome()
+    );
+    assert!(
+        cluster
+            .trust()
+            .task
+            .epoch()
+            .unwrap()
+            .follows_outcome(outcome.outcome())
+    );
+    assert_nodes_work(&cluster, &[node], 2, FIRST_RECOVERED_ROUND).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,13 +1,15 @@
-//! Copies the replicas' log to the ledger: its chain, and its latest state as the base of a recovery.
+//! Copies the replicas' log: its chain to the ledger, and its latest state to the ledger and the stores, as
+//! the base of a recovery.
 //!
 //! No state ever goes from the ledger to the replicas, since that would hide replicas that were reverted.
 
 use std::sync::Arc;
 
-use onesum_protocol::Document;
+use onesum_protocol::{Document, TrustAnchor};
 use onesum_quorum::{CertifiedState, Quorum, VerifiedState};
-use onesum_storage::{CommitStatus, Ledger, Transaction};
+use onesum_storage::{BlobError, BlobName, BlobStore, CommitStatus, Ledger, Transaction};
 
+use crate::blobs::LOG_STATES;
 use crate::error::{LedgerMismatch, Result, StateError};
 use crate::ledger::{
     Head, LedgerTrust, Versioned, compute_epoch_digest, keys, require_unchanged, run_transaction,
@@ -101,4 +103,36 @@ pub async fn store_log_state(ledger: &dyn Ledger, certified: &CertifiedState) ->
         }
     }
     Err(StateError::LedgerContended)
+}
+
+/// Writes the ledger's state to every store of the archive, and then deletes the earlier ones there.
+pub async fn archive_log_state(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<()> {
+    let Some(certified) = read_log_state(ledger).await?.map(|record| record.value) else {
+        return Ok(());
+    };
+    // The padding makes the order of the directories that of the states.
+    let (recovery_count, log_index) = (certified.state.recovery_count, certified.state.log_index);
+    let directory = format!("{LOG_STATES}/{recovery_count:010}-{log_index:020}");
+    blobs.put(&directory, certified.to_bytes().into()).await?;
+    let is_earlier = |name: &&BlobName| name.directory < directory;
+    for name in blobs.list(LOG_STATES).await?.iter().filter(is_earlier) {
+        blobs.delete(name).await?;
+    }
+    Ok(())
+}
+
+/// Reads the states in the stores that verify from `anchor`.
+pub async fn read_archived_states(
+    blobs: &BlobStore,
+    anchor: &TrustAnchor,
+) -> Result<Vec<VerifiedState>> {
+    let mut states = Vec::new();
+    for name in blobs.list(LOG_STATES).await? {
+        let certified = match blobs.get(&name).await {
+            Err(BlobError::NotFound(_)) => continue,
+            content => CertifiedState::from_bytes(&content?).ok(),
+        };
+        states.extend(certified.and_then(|one| VerifiedState::verify(anchor, &one).ok()));
+    }
+    Ok(states)
 }

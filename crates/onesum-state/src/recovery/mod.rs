@@ -10,7 +10,10 @@ mod summary;
 mod watermark_signers;
 
 pub use history::{History, has_unknown_link, is_halted_by, select_certificates};
-pub use log_state::{complete_pending_link, read_log_state, record_log_state, store_log_state};
+pub use log_state::{
+    archive_log_state, complete_pending_link, read_archived_states, read_log_state,
+    record_log_state, store_log_state,
+};
 pub use marked_map::MarkedMap;
 pub use marks::{HeldMarks, LedgerMarks, build_first_models};
 pub use summary::{LedgerSummary, MAX_LEAD_ROUND_COUNT};
