@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use onesum_state::ClusterAccess;
+use onesum_state::{ClusterAccess, ReplicaAddresses};
 use onesum_storage::{LedgerConfig, StoreAddress, Volume, VolumeOpener};
 
 use crate::{ClusterError, files};
@@ -32,6 +32,11 @@ pub fn read_cluster_access(config_path: &Path) -> Result<ClusterAccess, ClusterE
     paths
         .into_iter()
         .for_each(|path| *path = directory.join(&path));
+    // The result names every replica itself, so that a caller can reroute one.
+    access.address_file = None;
+    if let Some(addresses) = ReplicaAddresses::load(&directory.join(ReplicaAddresses::PATH))? {
+        access.enclave_urls = addresses.enclave_urls;
+    }
     Ok(access)
 }
 

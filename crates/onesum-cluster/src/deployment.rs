@@ -235,17 +235,23 @@ impl Deployment {
     }
 
     fn check_new_store(&self, location: &Location) -> Result<(), ClusterError> {
-        let topology = &self.spec.topology;
+        if self.spec.topology.backend == Backend::Local {
+            let reason = "the local backend runs no store server; add a directory or a bucket with --config and --address";
+            return Err(ClusterError::InvalidOption(reason.to_owned()));
+        }
+        self.check_resolvable(location)
+    }
+
+    /// Fails if running aggregators could not resolve the address of `location`.
+    pub(crate) fn check_resolvable(&self, location: &Location) -> Result<(), ClusterError> {
         let has_name = |host: &Location| host.address.parse::<IpAddr>().is_err();
-        let mut peers = (topology.nodes.iter()).filter(|node| node.role != Role::Aggregator);
-        let reason = if topology.backend == Backend::Local {
-            "the local backend runs no store server; add a directory or a bucket with --config and --address"
-        } else if has_name(location) && !peers.any(|node| has_name(&node.host)) {
-            "the aggregators reach every node by IP address, so their confinement denies DNS; give the store's IP address"
-        } else {
-            return Ok(());
-        };
-        Err(ClusterError::InvalidOption(reason.to_owned()))
+        let mut peers =
+            (self.spec.topology.nodes.iter()).filter(|node| node.role != Role::Aggregator);
+        if has_name(location) && !peers.any(|node| has_name(&node.host)) {
+            let reason = "the aggregators reach every node by IP address, so their confinement denies DNS; give the host's IP address";
+            return Err(ClusterError::InvalidOption(reason.to_owned()));
+        }
+        Ok(())
     }
 
     /// Writes the files of the node at `placement`, and then replaces the deployment's `spec`.
@@ -297,7 +303,7 @@ impl Deployment {
         files::write_new_file(output, &contents, files::Mode::Secret)
     }
 
-    fn locate_host(&self, host: Option<&Host>) -> Result<Location, ClusterError> {
+    pub(crate) fn locate_host(&self, host: Option<&Host>) -> Result<Location, ClusterError> {
         let topology = &self.spec.topology;
         let reason = match (host, topology.has_separate_hosts()) {
             (None, false) => return Ok(Location::for_one_host()),

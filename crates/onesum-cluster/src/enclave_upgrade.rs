@@ -7,14 +7,12 @@
 
 use std::path::{Path, PathBuf};
 
-use onesum_admin::{Admin, ReplicaInspection};
+use onesum_admin::ReplicaInspection;
 use onesum_launcher::{measure_binary, read_compatible_binary};
 use onesum_protocol::{Digest, Roster};
 
 use crate::files::{Mode, replace_files};
-use crate::owners::store_request;
-use crate::replica_inspection::wait_for_started_replicas;
-use crate::{ClusterError, Deployment, Role, layout};
+use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
 
 /// A change of the binaries that the roster accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,45 +24,21 @@ pub enum MeasurementChange {
 }
 
 impl Deployment {
-    /// Applies `change` for `binary` to the roster and the trust files. A quorum of replicas decides it,
-    /// during a round too. On one host the nodes may be stopped, and `program` is the `onesum` binary.
-    ///
-    /// On separate hosts, `request_permits` gets the file for `onesum permit`, and the call waits for that.
+    /// Applies `change` for `binary` to the roster, and then to the trust files.
     pub async fn change_measurements(
         &mut self,
-        program: &Path,
         binary: &Path,
         change: MeasurementChange,
-        owner_key_files: &[PathBuf],
-        request_permits: impl FnOnce(&Path),
+        options: &LinkOptions<'_>,
     ) -> Result<Vec<PathBuf>, ClusterError> {
-        self.require_current_release()?;
         let measurement = measure_binary(binary)?;
-        let owner_keys = self.read_owner_keys(owner_key_files)?;
-        self.format_local_storage().await?;
-        let mut connection = self.connect_ledger(program).await?;
-        let access = &mut connection.access;
-        let started = self.start_stopped_replicas(program, &[], access)?;
-        let admin = Admin::connect(access).await?;
-        wait_for_started_replicas(&started).await;
-        if admin.read_trust().await?.task.links().is_empty() {
-            admin.complete_link().await?;
-        }
-        let ledger = admin.verify_ledger().await?;
+        let session = self.connect_replicas(options, &[]).await?;
         if change == MeasurementChange::RetireOthers {
-            require_measurement(&admin.inspect_replicas().await?, measurement)?;
+            require_measurement(&session.admin.inspect_replicas().await?, measurement)?;
         }
         let edit_roster =
             |roster: &mut Roster| change.apply_to(&mut roster.measurements, measurement);
-        let signing = ledger.sign_roster_change(owner_keys.each_ref(), edit_roster);
-        if let Some(request) = signing.await? {
-            let path = self.authority_directory.join(layout::ROSTER_CHANGE_FILE);
-            store_request(&path, &request)?;
-            self.write_local_permits(&request)?;
-            ledger.begin_roster_change(&request).await?;
-            (self.complete_link(&admin, || request_permits(&path)).await)
-                .map_err(|error| ClusterError::RosterChangeIncomplete(error.into()))?;
-        }
+        self.change_roster(&session, options, edit_roster).await?;
         change.apply_to(&mut self.trust.measurements, measurement);
         self.write_trust_files()
     }

@@ -82,7 +82,7 @@ pub enum ClusterError {
     )]
     LedgerMissing,
     #[error(
-        "this command needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
+        "this command needs two distinct owner keys, but found {0}; name their files with --owner-key"
     )]
     TooFewOwnerKeys(usize),
     #[error("another command is changing {0}; retry when it has finished")]

@@ -307,7 +307,7 @@ impl NewDeployment {
                     placement,
                     &self.ceremony,
                     &self.enclave_binary,
-                    &self.genesis,
+                    Some(&self.genesis),
                 )?,
                 Role::Store => writer.write_store(placement)?,
                 Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,

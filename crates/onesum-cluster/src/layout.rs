@@ -50,7 +50,7 @@ pub const RECEIPT_KEY_FILE: &str = "receipt.key";
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// In the authority's directory: the last request that `onesum recover` has signed.
 pub const RECOVERY_FILE: &str = "recovery.bin";
-/// In the authority's directory: the last request that `onesum upgrade-enclave` has signed.
+/// In the authority's directory: the last request for a roster change, with the chain before it.
 pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
 /// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
@@ -60,6 +60,8 @@ pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
+pub(crate) const NEW_REPLICAS_FILE: &str = "new-replicas.toml";
+pub(crate) const STAGED_OWNERS_DIRECTORY: &str = "staged-owners";
 pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";

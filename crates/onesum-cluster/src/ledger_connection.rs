@@ -105,6 +105,7 @@ impl Deployment {
             trust: directory.join(layout::TRUST_FILE),
             receipt_key: authority_directory.join(layout::RECEIPT_KEY_FILE),
             enclave_urls: self.spec.list_urls(Role::Enclave)?,
+            address_file: None,
             internal_tls: ClientTls {
                 authority: authority_directory.join(layout::TLS_AUTHORITY_FILE),
                 certificate: key_path.clone(),

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Generate keys and config files | [`create_deployment`] |
 //! | Enrol devices | [`Enroller`] |
-//! | Add or remove a node, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
+//! | Add, replace or remove a node, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
 //! | Find the losses that a layout survives | [`FailureDomains`] |
@@ -40,6 +40,7 @@ mod ledger_connection;
 mod logs;
 mod manifest;
 mod migration;
+mod new_replicas;
 mod node_files;
 mod other_tasks;
 mod owners;
@@ -50,6 +51,7 @@ mod readiness;
 mod receipt_key;
 mod recovery;
 mod replica_inspection;
+mod roster_change;
 mod secrets;
 mod shared_settings;
 mod spec;
@@ -74,10 +76,12 @@ pub use host_resources::measure_memory_share;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
 pub use migration::{MigrationError, MigrationOptions, MigrationReport, MigrationWrite, Release};
+pub use new_replicas::ReplicaChangeReport;
 pub use node_files::Link;
 pub use permits::permit_link;
 pub use ports::PortReservation;
 pub use recovery::{RecoveryOptions, RecoveryReport};
+pub use roster_change::{LinkOptions, OperatorStep};
 pub use storage_plan::{apply_pending_format, cancel_pending_format};
 pub use successor::SettingsSource;
 pub use supervisor::{ProcessEntry, supervise};

@@ -1,16 +1,51 @@
-//! The owners' keys, and the files of the link requests that they have signed.
+//! The owners' keys, their rotation, and the files of the link requests that they have signed.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, slice};
 
+use onesum_admin::AdminError;
 use onesum_protocol::{Document, OWNER_THRESHOLD, SigningKey};
 use onesum_quorum::LinkRequest;
 
 use crate::files::{self, Mode};
-use crate::{ClusterError, Deployment, layout};
+use crate::{ClusterError, Deployment, LinkOptions, layout};
 
 impl Deployment {
-    /// Returns two distinct keys from `key_files` and the authority's directory.
+    /// Replaces the three owner keys by a roster change, and returns the paths of the new keys.
+    ///
+    /// The new keys are stored before the roster changes, so the call can be repeated after a failure.
+    pub async fn rotate_owner_keys(
+        &self,
+        options: &LinkOptions<'_>,
+    ) -> Result<Vec<PathBuf>, ClusterError> {
+        let session = self.connect_replicas(options, &[]).await?;
+        let paths = layout::OWNER_KEY_FILES.map(|name| self.authority_directory.join(name));
+        let staged_directory = self
+            .authority_directory
+            .join(layout::STAGED_OWNERS_DIRECTORY);
+        files::create_private_directory(&staged_directory)?;
+        let mut new_keys = Vec::new();
+        for path in layout::OWNER_KEY_FILES.map(|name| staged_directory.join(name)) {
+            if !path.exists() {
+                files::write_new_file(&path, SigningKey::generate().to_file_bytes(), Mode::Secret)?;
+            }
+            new_keys.push(files::read_key(&path)?);
+        }
+        files::sync_filesystem(&self.directory)?;
+        let owner_keys = std::array::from_fn(|index| new_keys[index].public_key());
+        (self.change_roster(&session, options, |roster| {
+            roster.authorities.owner_keys = owner_keys
+        }))
+        .await?;
+        for (path, key) in paths.iter().zip(&new_keys) {
+            files::replace_files(slice::from_ref(path), &key.to_file_bytes(), Mode::Secret)?;
+        }
+        files::remove_directory(&staged_directory)?;
+        files::sync_filesystem(&self.directory)?;
+        Ok(paths.into())
+    }
+
+    /// Returns two distinct keys from `key_files` and the authority's directory. The signer compares them with the roster.
     pub(crate) fn read_owner_keys(
         &self,
         key_files: &[PathBuf],
@@ -19,15 +54,25 @@ impl Deployment {
         let mut keys = Vec::<SigningKey>::new();
         for path in (key_files.iter()).chain(stored_files.iter().filter(|path| path.exists())) {
             let key = files::read_key(path)?;
-            if !self.trust.owner_keys.contains(&key.public_key()) {
-                let reason = "its key is not one of the trust file's owner_keys";
-                return Err(ClusterError::from_contents(path, reason));
-            }
             if (keys.iter()).all(|known| known.public_key() != key.public_key()) {
                 keys.push(key);
             }
         }
         (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
+    }
+
+    /// Like [`Self::read_owner_keys`], for keys of the trust file, which sign a genesis.
+    pub(crate) fn read_first_owner_keys(
+        &self,
+        key_files: &[PathBuf],
+    ) -> Result<[SigningKey; OWNER_THRESHOLD], ClusterError> {
+        let keys = self.read_owner_keys(key_files)?;
+        match (keys.iter().map(SigningKey::public_key))
+            .find(|key| !self.trust.owner_keys.contains(key))
+        {
+            Some(key) => Err(AdminError::UnknownOwnerKey(key).into()),
+            None => Ok(keys),
+        }
     }
 }
 

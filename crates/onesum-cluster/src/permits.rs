@@ -3,18 +3,21 @@
 //! On one host, the command that signs a link also writes the permits. On separate hosts it waits
 //! while each administrator runs `onesum permit`.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use onesum_admin::{Admin, AdminError};
 use onesum_client::read_trust_file;
 use onesum_launcher::{LauncherConfig, PermitScope, grant_permit, read_permitted_count};
-use onesum_protocol::{LinkKind, LinkProposal, OWNER_THRESHOLD, Trust, verify_votes};
+use onesum_log::RecoveryBase;
+use onesum_protocol::{Document, EpochChain, LinkChain, LinkKind, LinkProposal, Trust};
 use onesum_quorum::LinkRequest;
 use onesum_state::retry::RETRY_INTERVAL;
 use tokio::time::sleep;
 
 use crate::owners::read_request;
+use crate::roster_change::RosterChangeFile;
 use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, files, layout};
 
@@ -26,19 +29,35 @@ const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 pub fn permit_link(config_path: &Path, request_path: &Path) -> Result<LinkProposal, ClusterError> {
     let config: LauncherConfig = files::read_toml(config_path)?;
     let trust = read_trust_file(config_path.with_file_name("").join(&config.trust))?;
-    let request = read_request(request_path)?;
-    let (LinkRequest::Recovery { owner_votes, .. } | LinkRequest::RosterChange { owner_votes, .. }) =
-        &request;
+    let reject = |reason: &str| ClusterError::from_contents(request_path, reason);
+    let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
+    let (chain, request) = match RosterChangeFile::from_bytes(&bytes) {
+        Ok(file) => (file.chain, file.request),
+        Err(_) => (EpochChain::default(), read_request(request_path)?),
+    };
+    let (links, owner_votes) = match &request {
+        LinkRequest::Recovery {
+            base: RecoveryBase::State { certified, .. },
+            owner_votes,
+            ..
+        } => (&certified.links[..], owner_votes),
+        LinkRequest::Recovery { owner_votes, .. }
+        | LinkRequest::RosterChange { owner_votes, .. } => (chain.links(), owner_votes),
+    };
     let proposal = request.to_proposal();
-    let reject = |reason: &str| Err(ClusterError::from_contents(request_path, reason));
-    if proposal.roster.deployment_id != trust.task.id().0
-        || verify_votes(owner_votes, &proposal, &trust.owner_keys, OWNER_THRESHOLD).is_err()
-    {
-        return reject("it is not signed by two of the trust file's owner_keys");
-    }
+    let verify_owners = || {
+        let chain = LinkChain::new(trust.to_anchor().ok()?)
+            .verify_replacement(links)
+            .ok()?;
+        chain.verify_proposal(&proposal, owner_votes).ok()
+    };
+    verify_owners()
+        .ok_or_else(|| reject("it is not signed by two owners of the trust file's task"))?;
     // Empty replicas would start a second log with the first one's round numbers.
     if matches!(proposal.kind, LinkKind::Genesis(_)) && proposal.recovery_count == 0 {
-        return reject("it is the first genesis; pass the file that `onesum recover` names");
+        return Err(reject(
+            "it is the first genesis; pass the file that `onesum recover` names",
+        ));
     }
     let platform_secret = config_path.with_file_name("").join(&config.platform_secret);
     grant_permit(&platform_secret, &proposal, PermitScope::Directory)?;

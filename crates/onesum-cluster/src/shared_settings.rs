@@ -5,6 +5,7 @@ use std::path::Path;
 
 use onesum_admin::StoragePlan;
 use onesum_aggregator::AggregatorConfig;
+use onesum_state::ReplicaAddresses;
 use zeroize::Zeroizing;
 
 use crate::files::{self, Mode};
@@ -33,10 +34,11 @@ pub(crate) fn copy_shared_settings(
     }
     let plan = files::read_toml(&source_directory.join(StoragePlan::FILE_NAME))?;
     write_storage_plan(target_directory, &plan)?;
+    let addresses = ReplicaAddresses::load(&source_directory.join(ReplicaAddresses::PATH))?;
     let config_path = target_directory.join(layout::CONFIG_FILE);
     let config = AggregatorConfig {
         commit_interval_ms: source.commit_interval_ms,
-        enclave_urls: source.enclave_urls,
+        enclave_urls: addresses.map_or(source.enclave_urls, |file| file.enclave_urls),
         ledger: source.ledger,
         storage_root: source.storage_root,
         store_directories: source.store_directories,

@@ -99,7 +99,7 @@ impl Supervisor {
     fn run_maintenance_if_due(&mut self, result: Result<(), ClusterError>) {
         if self.last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
             self.last_maintenance = Instant::now();
-            self.drain_unlisted_aggregators();
+            self.stop_unlisted_nodes();
             let result = (result.and(self.rotate_logs())).and(self.cluster.load_added_nodes());
             if let Err(error) = result {
                 tracing::warn!("{error}");
@@ -107,11 +107,11 @@ impl Supervisor {
         }
     }
 
-    fn drain_unlisted_aggregators(&mut self) {
+    fn stop_unlisted_nodes(&mut self) {
         for Node { name, role, .. } in self.cluster.list_unlisted_nodes() {
             // A second signal would end the drain.
             if let Some(history) = self.histories.get_mut(&name)
-                && role == Role::Aggregator
+                && matches!(role, Role::Aggregator | Role::Enclave)
                 && !history.is_draining
             {
                 history.is_draining = self.cluster.terminate(&name).is_ok();

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_enclave::Secret;
-use onesum_protocol::{Document, SigningKey, Trust};
+use onesum_protocol::{Document, PublicKey, SigningKey, Trust};
 
-use crate::LauncherError;
 use crate::error::map_file_error;
 use crate::locked_stack::run_on_locked_stack;
+use crate::{LauncherConfig, LauncherError};
 
 const PLATFORM_KEY_CONTEXT: &str = "onesum v1 platform key";
 const ROOT_SECRET_CONTEXT: &str = "onesum v1 enclave root secret";
@@ -52,14 +52,20 @@ pub(crate) struct PlatformSecretFile {
 }
 
 impl PlatformSecretFile {
-    /// Locks the file, and checks that it holds the secret of replica `replica_index`.
-    pub fn acquire(path: &Path, trust: &Trust, replica_index: u8) -> Result<Self, LauncherError> {
+    /// Locks the file, and checks that it holds the secret of the replica of `config`. Also returns its platform key.
+    pub fn acquire(
+        config: &LauncherConfig,
+        trust: &Trust,
+    ) -> Result<(Self, PublicKey), LauncherError> {
+        let (path, replica_index) = (&config.platform_secret, config.replica_index);
         let index = usize::from(replica_index);
-        let platform_key =
-            (trust.platform_keys.get(index)).ok_or(LauncherError::ReplicaIndexOutOfRange {
-                replica_index,
-                replica_count: trust.platform_keys.len(),
-            })?;
+        let platform_key = (config
+            .platform_key
+            .or(trust.platform_keys.get(index).copied()))
+        .ok_or(LauncherError::ReplicaIndexOutOfRange {
+            replica_index,
+            replica_count: trust.platform_keys.len(),
+        })?;
         let secret_file = Self::lock(path)?;
         let public_keys = secret_file.use_secret(|secret| {
             let voting_key = secret.derive_root_secret().derive_voting_key();
@@ -68,13 +74,17 @@ impl PlatformSecretFile {
                 voting_key.public_key(),
             )
         })?;
-        if public_keys != (*platform_key, trust.task.parameters().voting_keys[index]) {
+        // Only the roster has the voting key of a replica that was added later.
+        if public_keys.0 != platform_key
+            || (config.platform_key.is_none()
+                && public_keys.1 != trust.task.parameters().voting_keys[index])
+        {
             return Err(LauncherError::ForeignPlatformSecret {
                 path: path.to_owned(),
                 replica_index,
             });
         }
-        Ok(secret_file)
+        Ok((secret_file, platform_key))
     }
 
     /// Reads the secret for the duration of `operation`, which must neither return a secret nor put

@@ -6,7 +6,7 @@
 use std::io;
 
 use onesum_enclave::{HostEvidence, SealedUpdate, StoredState};
-use onesum_protocol::{Digest, Document, Trust};
+use onesum_protocol::{Digest, Document, PublicKey};
 
 use crate::error::map_file_error;
 use crate::host_memory::{HostMemory, StateVersion, get_memory_directory};
@@ -22,13 +22,12 @@ pub(crate) struct StateStore {
 }
 
 impl StateStore {
-    /// The caller must hold the lock on the platform secret, and have checked `replica_index`.
+    /// The caller must hold the lock on the platform secret of `platform_key`.
     pub fn open(
         config: &LauncherConfig,
-        trust: &Trust,
+        platform_key: &PublicKey,
     ) -> Result<(Self, StoredState, HostEvidence), LauncherError> {
-        let directory =
-            get_memory_directory(&trust.platform_keys[usize::from(config.replica_index)]);
+        let directory = get_memory_directory(platform_key);
         let file = StateFile::new(&config.state_directory);
         let stored_state = file
             .load_state()

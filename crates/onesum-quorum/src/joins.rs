@@ -101,7 +101,7 @@ impl Quorum {
             tracing::warn!(
                 replica_index,
                 epoch = later.epoch,
-                "a new process has joined as a replica; this is expected only after that replica lost its state"
+                "a new process has joined as a replica; this is expected only after that replica lost its state or was replaced"
             );
             (self.lock_observations(replica_index).join_limiter).record_joins(1 + further_count);
         }

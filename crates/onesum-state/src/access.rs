@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use onesum_protocol::{SigningKey, Trust};
-use onesum_quorum::{HttpLink, Quorum};
+use onesum_quorum::Quorum;
 use onesum_storage::{
     BlobStore, BucketConfig, Ledger, LedgerConfig, StoreAddress, StoreOptions, StoreSet,
     VolumeOpener, Zone, create_ledger, open_ledger,
@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 use crate::error::{Result, StateError};
 use crate::ledger::read_map;
 use crate::metered::CallMetrics;
+use crate::replica_addresses::{ReplicaAddresses, connect_replicas};
 
 /// The part of an aggregator's configuration that reaches the ledger, the stores and the replicas.
 /// Parsing ignores its other keys.
@@ -32,6 +33,9 @@ pub struct ClusterAccess {
     pub receipt_key: PathBuf,
     /// The launchers, by replica index.
     pub enclave_urls: Vec<Url>,
+    /// The [`ReplicaAddresses`] that replace `enclave_urls`, if that file exists.
+    #[serde(skip, default = "ClusterAccess::get_default_address_file")]
+    pub address_file: Option<PathBuf>,
     /// The node's client certificate, and the authority of the other nodes.
     pub internal_tls: ClientTls,
     /// The SQLite file or the etcd cluster.
@@ -111,6 +115,11 @@ pub enum UnreachableLedger {
 }
 
 impl ClusterAccess {
+    /// Returns the `address_file` of a process in an aggregator's directory.
+    pub fn get_default_address_file() -> Option<PathBuf> {
+        Some(ReplicaAddresses::PATH.into())
+    }
+
     /// Reads the receipt key, and fails unless `trust` lists it.
     pub fn load_receipt_key(&self, trust: &Trust) -> Result<SigningKey, StateError> {
         let receipt_key = read_key_file(&self.receipt_key)?;
@@ -189,13 +198,6 @@ impl ClusterAccess {
         trust: &Trust,
         unreachable_ledger: UnreachableLedger,
     ) -> Result<Dependencies> {
-        let replica_count = usize::from(trust.task.replica_set().replica_count());
-        if self.enclave_urls.len() != replica_count {
-            return Err(StateError::Config(format!(
-                "enclave_urls has {} entries, but the trust file has {replica_count} replicas",
-                self.enclave_urls.len()
-            )));
-        }
         let (ledger, call_metrics) = (self.open_ledger().await?, CallMetrics::default());
         let store_metrics = call_metrics.clone();
         let options = StoreOptions {
@@ -212,8 +214,9 @@ impl ClusterAccess {
             Err(StateError::Ledger(_)) if unreachable_ledger == UnreachableLedger::Ignore => {}
             Err(error) => return Err(error),
         }
-        let links = HttpLink::connect_replicas(&self.enclave_urls, &self.internal_tls)?;
-        let quorum = Quorum::with_links(trust.clone(), call_metrics.meter_links(links));
+        let (urls, address_file) = (&self.enclave_urls, self.address_file.as_deref());
+        let links = connect_replicas(urls, address_file, &self.internal_tls, &call_metrics)?;
+        let quorum = Quorum::with_links(trust.clone(), links);
         let dependencies = Dependencies::new(
             call_metrics.meter_ledger(ledger),
             self.ledger.list_endpoints(),

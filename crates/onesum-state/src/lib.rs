@@ -10,7 +10,9 @@ mod import_tests;
 pub mod ledger;
 pub mod metered;
 pub mod recovery;
+mod replica_addresses;
 pub mod retry;
 
 pub use access::{ClusterAccess, Dependencies, UnreachableLedger, WallClock, read_key_file};
 pub use error::{LedgerMismatch, StateError, StepError};
+pub use replica_addresses::ReplicaAddresses;

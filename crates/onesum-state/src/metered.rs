@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
 use onesum_storage::{
     Backend, BackendError, BlobName, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId,
     MemberHealth, Position, Record, Snapshot, StoreId, Transaction,
@@ -31,19 +30,6 @@ pub struct CallMetrics {
 }
 
 impl CallMetrics {
-    pub(crate) fn meter_links(
-        &self,
-        links: Vec<Arc<dyn ReplicaLink>>,
-    ) -> Vec<Arc<dyn ReplicaLink>> {
-        let meter_link = |(index, inner)| {
-            Arc::new(Metered {
-                inner,
-                meter: self.add_meter("replica", "calls to an enclave replica", Some(index)),
-            }) as _
-        };
-        links.into_iter().enumerate().map(meter_link).collect()
-    }
-
     pub(crate) fn meter_store(&self, id: StoreId, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
         let add_meter = || self.add_meter("store", "calls to a blob store", Some(id.0.into()));
         let meter = self
@@ -112,13 +98,6 @@ impl Drop for PendingCall<'_> {
 struct Metered<T: ?Sized> {
     inner: Arc<T>,
     meter: CallMeter,
-}
-
-#[async_trait]
-impl ReplicaLink for Metered<dyn ReplicaLink> {
-    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-        (self.meter.measure_call(self.inner.send_request(request))).await
-    }
 }
 
 #[async_trait]

@@ -66,6 +66,12 @@ enum Command {
     RotateReceiptKey(commands::rollout::RotationArguments),
     /// Replace the enclave binary; devices keep their trust file
     UpgradeEnclave(commands::rollout::UpgradeArguments),
+    /// Replace a replica by one with a new platform secret
+    ReplaceReplica(commands::roster::ReplacementArguments),
+    /// Grow from four replicas to six
+    AddReplicas(commands::roster::GrowthArguments),
+    /// Replace the three owner keys
+    RotateOwnerKeys(commands::roster::Arguments),
     /// Refuse the later uploads of devices
     Revoke(commands::revoke::Arguments),
     /// Close a round before its deadline
@@ -156,6 +162,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),
         Command::RotateReceiptKey(arguments) => commands::rollout::run_key_rotation(arguments),
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),
+        Command::ReplaceReplica(arguments) => commands::roster::run_replacement(arguments),
+        Command::AddReplicas(arguments) => commands::roster::run_growth(arguments),
+        Command::RotateOwnerKeys(arguments) => commands::roster::run_owner_rotation(arguments),
         Command::Revoke(arguments) => commands::revoke::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
         Command::Abort(arguments) => commands::abort::run(arguments),

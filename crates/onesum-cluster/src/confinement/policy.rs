@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use onesum_admin::StoragePlan;
 use onesum_aggregator::AggregatorConfig;
+use onesum_state::ReplicaAddresses;
 use onesum_storage::{LedgerConfig, StoreConfig};
 use onesum_transport::ServerConfig;
 use url::Url;
@@ -40,6 +41,14 @@ impl AccessPolicy {
         ];
         policy.readable_paths.extend(own_files.map(Clone::clone));
         policy.allow_peers(&config.enclave_urls);
+        // A rule needs an existing directory. In a read-only one, no command can add the file either.
+        let _ = fs::create_dir(ReplicaAddresses::DIRECTORY);
+        policy
+            .readable_paths
+            .push(ReplicaAddresses::DIRECTORY.into());
+        if let Ok(Some(addresses)) = ReplicaAddresses::load(ReplicaAddresses::PATH.as_ref()) {
+            policy.allow_peers(&addresses.enclave_urls);
+        }
         match &config.ledger {
             LedgerConfig::Sqlite { path } => {
                 policy.allow_directory(onesum_fs::get_parent_directory(path));

@@ -158,7 +158,7 @@ impl Deployment {
         }
         let step = step?;
         if saved_genesis.is_none() && self.trust.task.version() != Version::V1 {
-            self.read_owner_keys(&options.owner_key_files)?;
+            self.read_first_owner_keys(&options.owner_key_files)?;
         }
 
         let writes = &mut WriteReporter {
@@ -184,7 +184,7 @@ impl Deployment {
             None => self.sign_genesis(
                 snapshot,
                 has_gap,
-                &self.read_owner_keys(&options.owner_key_files)?,
+                &self.read_first_owner_keys(&options.owner_key_files)?,
                 writes,
             )?,
         };

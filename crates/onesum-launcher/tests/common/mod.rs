@@ -74,6 +74,7 @@ impl Cluster {
         };
         let configs = Vec::from_iter((0..replica_count).map(|index| {
             let config = LauncherConfig {
+                platform_key: None,
                 trust: root.join("trust.toml"),
                 replica_index: index as u8,
                 platform_secret: root.join(format!("secrets/{index}")),

@@ -17,6 +17,13 @@ pub struct Arguments {
     /// The directory from `onesum init`
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    host: HostArguments,
+}
+
+/// The host of a new node.
+#[derive(clap::Args)]
+pub struct HostArguments {
     /// For separate hosts: the name of a new or existing host
     #[arg(long, value_name = "NAME", requires = "address")]
     host: Option<String>,
@@ -64,8 +71,8 @@ pub struct StoreArguments {
     zone: Option<Zone>,
 }
 
-impl Arguments {
-    fn to_host(&self) -> Option<Host> {
+impl HostArguments {
+    pub fn to_host(&self) -> Option<Host> {
         Some(Host {
             name: self.host.clone()?,
             address: self.address.clone()?,
@@ -78,7 +85,7 @@ impl Arguments {
 
 pub fn run_add_aggregator(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut deployment = Deployment::open(&arguments.directory)?;
-    print_added_node(deployment.add_aggregator(arguments.to_host().as_ref())?)
+    print_added_node(deployment.add_aggregator(arguments.host.to_host().as_ref())?)
 }
 
 pub fn run_remove_aggregator(arguments: RemovalArguments) -> anyhow::Result<ExitCode> {
@@ -106,15 +113,14 @@ pub fn run_add_store(arguments: StoreArguments) -> anyhow::Result<ExitCode> {
         return add_existing_store(&config_path, address.parse()?, zone);
     }
     let directory = directory.context("DIR is required")?;
-    let arguments = Arguments {
-        directory,
+    let arguments = HostArguments {
         host,
         address,
         listen,
         zone,
     };
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
-    let (mut deployment, host) = (Deployment::open(&arguments.directory)?, arguments.to_host());
+    let (mut deployment, host) = (Deployment::open(&directory)?, arguments.to_host());
     let addition = async { Ok(deployment.add_store(&program, host.as_ref()).await?) };
     print_added_node(runtime::block_on(addition)?)
 }

@@ -30,6 +30,7 @@ pub mod repair;
 pub mod result;
 pub mod revoke;
 pub mod rollout;
+pub mod roster;
 pub mod schema;
 pub mod set_model;
 pub mod set_store;

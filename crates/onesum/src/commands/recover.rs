@@ -36,7 +36,7 @@ pub struct OwnerArguments {
 
 #[derive(clap::Args)]
 pub struct PermitArguments {
-    /// The file that a waiting `onesum recover` or `onesum upgrade-enclave` names, or the recovery.bin that a replica was absent from
+    /// The file that a waiting command names, or the recovery.bin that a replica was absent from
     #[arg(value_name = "FILE")]
     request_file: PathBuf,
     /// The replica's config file
@@ -104,15 +104,23 @@ pub fn request_permits(path: &Path) {
 
 fn describe_proposal(proposal: &LinkProposal) -> String {
     if proposal.kind == LinkKind::RosterChange {
-        let measurements = proposal.roster.measurements.iter().map(ToString::to_string);
-        let measurements = Vec::from_iter(measurements).join("\n  ");
-        return format!(
-            "The replica may now vote for a roster that accepts these binaries:\n  {measurements}"
-        );
+        let roster = &proposal.roster;
+        return [
+            "The replica may now vote for this roster:".to_owned(),
+            format_values("platform keys", &roster.platform_keys),
+            format_values("owner keys", &roster.authorities.owner_keys),
+            format_values("binaries", &roster.measurements),
+        ]
+        .join("\n");
     }
     format!(
         "The replica may now enter the epoch that begins with round {}.\n\
          Every earlier round without a certificate then counts as aborted.",
         get_round_range(proposal.recovery_count).start()
     )
+}
+
+fn format_values(label: &str, values: &[impl ToString]) -> String {
+    let values = Vec::from_iter(values.iter().map(ToString::to_string));
+    format!("{label}:\n  {}", values.join("\n  "))
 }

@@ -3,12 +3,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use onesum_cluster::{Deployment, MeasurementChange};
 
-use super::recover::{OwnerArguments, request_permits};
+use super::roster::{self, BinaryArguments};
 use crate::output::print_line;
-use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct RotationArguments {
@@ -22,20 +20,16 @@ pub struct RotationArguments {
 
 #[derive(clap::Args)]
 pub struct UpgradeArguments {
-    /// The directory from `onesum init`
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
-    /// The new enclave binary [default: onesum-enclave beside this program]
-    #[arg(long, value_name = "FILE")]
-    binary: Option<PathBuf>,
+    #[command(flatten)]
+    roster: roster::Arguments,
+    #[command(flatten)]
+    binary: BinaryArguments,
     /// Second step, once the roster accepts the binary: give it to the replicas
     #[arg(long, conflicts_with = "retire")]
     activate: bool,
     /// Last step, once every replica runs the binary: accept no other
     #[arg(long)]
     retire: bool,
-    #[command(flatten)]
-    owners: OwnerArguments,
 }
 
 pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
@@ -50,10 +44,10 @@ pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode
 }
 
 pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCode> {
-    let binary = (arguments.binary).map_or_else(onesum_launcher::find_enclave_binary, Ok)?;
-    let mut deployment = Deployment::open(&arguments.directory)?;
+    let binary = arguments.binary.resolve_path()?;
     if arguments.activate {
         let next_step = "and restart the enclaves one at a time; --retire then removes the old binary from the roster";
+        let deployment = Deployment::open(&arguments.roster.directory)?;
         return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
     }
     let (change, next_step) = match arguments.retire {
@@ -66,11 +60,10 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
             "so that its launcher starts no other binary",
         ),
     };
-    let program = std::env::current_exe().context("cannot find the onesum binary")?;
-    let key_files = &arguments.owners.key_files;
-    let change =
-        deployment.change_measurements(&program, &binary, change, key_files, request_permits);
-    report_step(&runtime::block_on(async { Ok(change.await?) })?, next_step)
+    let paths = arguments.roster.run_change(async |deployment, options| {
+        (deployment.change_measurements(&binary, change, options)).await
+    })?;
+    report_step(&paths, next_step)
 }
 
 fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result<ExitCode> {

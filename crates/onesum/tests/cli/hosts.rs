@@ -380,33 +380,122 @@ fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
     workspace.expect_failure("recover task --force", 1, "key_prefix");
     let setting = "[aggregator]\nkey_prefix = \"other/\"\n";
     edit_file("task/authority/deployment.toml", "[aggregator]\n", setting);
-    let output = run_with_permits(&workspace, "recover task --force", 0..6);
+    let (output, _) = run_with_permits(&workspace, "recover task --force", 0..6);
     assert!(output.contains("Epoch 1 "), "{output}");
 }
 
-/// Runs a command that signs a link, permits that at `replica_indexes`, and returns the rest of its output.
-fn run_with_permits(workspace: &Workspace, command: &str, replica_indexes: Range<usize>) -> String {
+/// Runs a command that signs a link, and takes each step that it prints: it starts new hosts, moves files to
+/// their hosts, and permits the link at `replica_indexes`. Returns its output, and the new hosts' supervisors.
+fn run_with_permits(
+    workspace: &Workspace,
+    command: &str,
+    replica_indexes: Range<usize>,
+) -> (String, Vec<Supervisor>) {
     let mut command = workspace.build_command(command);
     let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(process.0.stdout.take().unwrap())
-        .lines()
-        .map(Result::unwrap);
-    let request = lines.next().unwrap();
-    let (path, _) = (request
-        .strip_prefix("Copy ")
-        .and_then(|rest| rest.split_once(' ')))
-    .expect(&request);
-    for index in replica_indexes {
-        assert!(
-            process.0.try_wait().unwrap().is_none(),
-            "replica {index} needed no permit"
-        );
-        let config = format!("{}/enclave-{index}/config.toml", HOST_NAMES[3 + index]);
-        workspace.expect_success(&format!("permit {path} --config {config}"));
+    let (mut output, mut supervisors) = (String::new(), Vec::new());
+    for line in BufReader::new(process.0.stdout.take().unwrap()).lines() {
+        let line = line.unwrap();
+        match line.split(' ').collect::<Vec<_>>()[..] {
+            ["Added", ..] => {
+                let (_, rest) = line.split_once("task/hosts/").unwrap();
+                supervisors.push(start_host(workspace, rest.split('`').next().unwrap()));
+            }
+            ["Move", path, ..] => {
+                let destination = path.strip_prefix("task/hosts/").unwrap();
+                fs::rename(workspace.resolve(path), workspace.resolve(destination)).unwrap();
+            }
+            ["Copy", path, ..] => {
+                for index in replica_indexes.clone() {
+                    let is_waiting = process.0.try_wait().unwrap().is_none();
+                    assert!(is_waiting, "replica {index} needed no permit");
+                    let config = format!("{}/enclave-{index}/config.toml", HOST_NAMES[3 + index]);
+                    workspace.expect_success(&format!("permit {path} --config {config}"));
+                }
+            }
+            _ => {}
+        }
+        output += &(line + "\n");
     }
-    let output = Vec::from_iter(lines).join("\n");
     assert!(process.0.wait().unwrap().success(), "{output}");
-    output
+    (output, supervisors)
+}
+
+/// Waits until the first aggregator reports `count` replicas, all healthy.
+fn wait_for_replicas(workspace: &Workspace, count: usize) {
+    let url = format!("https://127.0.1.1:{}", workspace.get_base_port());
+    wait_until("every replica votes", || {
+        let status =
+            workspace.expect_success(&format!("status --url {url} --trust task/trust.toml"));
+        status.matches("replica ").count() == count && status.matches(" voting,").count() == count
+    });
+}
+
+#[test]
+fn roster_changes_wait_for_new_hosts_and_for_permits() {
+    let workspace = Workspace::new();
+    let hosts = SAMPLE_HOSTS.replace("192.0.2.", "127.0.1.");
+    let (first_hosts, added_hosts) =
+        hosts.split_at(hosts.find("[[host]]\nname = \"host-h").unwrap());
+    workspace.write_file("hosts.toml", first_hosts);
+    workspace.write_file("added.toml", added_hosts);
+    let output = workspace.initialize("--hosts hosts.toml");
+    assert!(output.contains("zone a can lose receipts"), "{output}");
+    let mut supervisors = Vec::from_iter(
+        HOST_NAMES[..7]
+            .iter()
+            .map(|name| start_host(&workspace, name)),
+    );
+    (supervisors.iter_mut()).for_each(|supervisor| drop(supervisor.wait_until_ready()));
+
+    // Each later permit must verify the new owners, whom no host's trust file has.
+    run_with_permits(&workspace, "rotate-owner-keys task", 0..3);
+    for (command, expected_message) in [
+        ("add-replicas task", "separate hosts"),
+        ("add-replicas task --hosts hosts.toml", "exactly two hosts"),
+        (
+            "replace-replica task 3 --host host-a --address 127.0.1.1",
+            "would share a machine",
+        ),
+    ] {
+        workspace.expect_failure(command, 2, expected_message);
+    }
+    let (output, _added) =
+        run_with_permits(&workspace, "add-replicas task --hosts added.toml", 0..3);
+    assert!(output.contains("any one zone loses no receipt"), "{output}");
+    wait_for_replicas(&workspace, 6);
+
+    // The command is interrupted once the new host has its secret.
+    let command = "replace-replica task 0 --host host-j --address 127.0.1.10 --zone a";
+    let mut process = ChildGuard(
+        workspace
+            .build_command(command)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+    assert!(
+        lines
+            .next()
+            .unwrap()
+            .unwrap()
+            .starts_with("Added enclave-0-1 ")
+    );
+    drop(process);
+    let other_command = command
+        .replace("task 0", "task 1")
+        .replace("host-j", "host-k");
+    workspace.expect_failure(&other_command, 2, "enclave-0-1 is unfinished");
+    let secret = fs::read(workspace.resolve("task/hosts/host-j/enclave-0-1/platform.key")).unwrap();
+    let (output, _new) = run_with_permits(&workspace, command, 1..5);
+    assert!(
+        output.contains("On host host-d, stop enclave-0 "),
+        "{output}"
+    );
+    assert!(fs::read(workspace.resolve("host-j/enclave-0-1/platform.key")).unwrap() == secret);
+    supervisors[3].stop(Signal::TERM);
+    wait_for_replicas(&workspace, 6);
 }
 
 #[test]
@@ -418,7 +507,7 @@ fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     }
     let command = "recover task --force --without-replica 4";
     workspace.expect_failure(command, 1, "replica 5 does not answer");
-    let output = run_with_permits(&workspace, &format!("{command} --without-replica 5"), 0..4);
+    let (output, _) = run_with_permits(&workspace, &format!("{command} --without-replica 5"), 0..4);
     assert!(output.contains("Epoch 1 "), "{output}");
     let commands = Vec::from_iter(
         output
@@ -478,7 +567,7 @@ fn permit_needs_a_later_link_that_the_owners_of_this_task_signed() {
     for (contents, expected_message) in [
         (
             fs::read(other.resolve("task/authority/recovery.bin")).unwrap(),
-            "not signed by two",
+            "not signed by two owners",
         ),
         (
             fs::read(workspace.resolve("task/authority/genesis.bin")).unwrap(),

@@ -252,6 +252,35 @@ fn removed_aggregator_exits_and_the_next_one_takes_its_port() {
 }
 
 #[test]
+fn replicas_are_replaced_and_added_whether_or_not_the_supervisor_runs() {
+    let workspace = Workspace::with_deployment("--aggregators 1");
+    workspace.expect_failure("replace-replica task 1", 2, "start the deployment once");
+    let mut supervisor = workspace.start_supervisor("task");
+    supervisor.wait_until_ready();
+    supervisor.stop(Signal::TERM);
+    workspace.expect_success("replace-replica task 1");
+    let mut supervisor = workspace.start_supervisor("task");
+    let before = supervisor.wait_until_ready();
+    for command in ["replace-replica task 1", "add-replicas task"] {
+        workspace.expect_success(command);
+    }
+    let command = format!("status --url {}", before[0].url);
+    wait_until("six replicas vote", || {
+        workspace
+            .expect_success(&command)
+            .matches(" voting,")
+            .count()
+            == 6
+    });
+    let removed = before
+        .iter()
+        .find(|process| process.name == "enclave-1-1")
+        .unwrap();
+    wait_until("the removed replica has stopped", || !is_alive(removed.pid));
+    assert_eq!(supervisor.read_processes()[0], before[0]);
+}
+
+#[test]
 fn only_the_first_start_formats_the_storage() {
     for (options, directories) in [
         (

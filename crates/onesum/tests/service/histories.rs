@@ -27,7 +27,8 @@ fn replace_deployment(service: &mut Service, source: &str) {
 async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> String {
     service.run_operator_command("restore backup");
     let output = service.workspace.expect_success("recover task");
-    let expected_start = format!("Epoch {expected_epoch} begins with round {expected_epoch}000000001");
+    let expected_start =
+        format!("Epoch {expected_epoch} begins with round {expected_epoch}000000001");
     assert!(output.contains(&expected_start), "{output}");
     wait_for_epoch(service, expected_epoch).await;
     service.run_operator_command("restore backup");
@@ -127,7 +128,10 @@ async fn forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replic
     service.run_operator_command("restore");
     for gap_start in [2, FIRST_RECOVERED_ROUND] {
         let output = service.workspace.expect_success("recover task --force");
-        assert!(output.contains(&format!("The rounds from {gap_start} up")), "{output}");
+        assert!(
+            output.contains(&format!("The rounds from {gap_start} up")),
+            "{output}"
+        );
     }
     wait_for_epoch(&mut service, 2).await;
     service.expect_abort(1, AbortReason::TooFewMembers).await;
@@ -233,7 +237,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
-    wait_until_unready(&service, 0, "in an earlier epoch than the ledger").await;
+    wait_until_unready(&service, 0, "another ledger").await;
     service.expect_operator_failure("close 1000000001", "replica");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");

@@ -320,7 +320,7 @@ async fn wait_for_foreign_replicas(service: &mut Service) {
         let Ok(reply) = http.get(url.clone()).send().await else {
             return false;
         };
-        (reply.text().await).is_ok_and(|text| text.contains("are in an earlier epoch"))
+        (reply.text().await).is_ok_and(|text| text.contains("hold another chain of links"))
     })
     .await;
 }

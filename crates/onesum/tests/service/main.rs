@@ -25,6 +25,7 @@ mod recoveries;
 mod replacement;
 mod restores;
 mod rollout;
+mod rosters;
 mod rounds;
 mod s3;
 #[path = "../support/mod.rs"]

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use onesum_aggregator::AggregatorConfig;
 use onesum_client::Wait;
-use onesum_cluster::{Backend, Role, layout, read_toml};
+use onesum_cluster::{Backend, Role, layout, read_cluster_access, read_toml};
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_quorum::Quorum;
 use onesum_testing::{wait_for_value, wait_until, wait_until_async};
 use tokio::time::timeout;
 use url::Url;
@@ -112,9 +113,19 @@ async fn restored_storage_aborts_the_round_although_two_replicas_lost_its_waterm
     let partition = Partition::new(&service);
     let (snapshot, _) = issue_receipt_at_fewest_replicas(&mut service, &partition, FLOOR).await;
     snapshot.restore(&mut service);
-    service.kill_nodes(&ENCLAVES[..2]);
+    // No aggregator runs, so only a catch-up can give each new replica the watermark.
+    service.kill_nodes(&AGGREGATORS);
+    let mut access = read_cluster_access(&service.cluster.get_config_path(AGGREGATORS[0])).unwrap();
+    access.enclave_urls.clone_from(&partition.enclave_urls);
+    let trust = service.workspace.read_trust();
+    let quorum = Quorum::connect(trust, &access.enclave_urls, &access.internal_tls).unwrap();
     for name in &ENCLAVES[..2] {
-        empty_directory(&service.cluster.get_data_directory(name));
+        service.erase_replicas(&[name]);
+        service.cluster.start(name).unwrap();
+        wait_until_async("the replica has joined", async || {
+            quorum.probe_replicas().await.iter().all(Result::is_ok)
+        })
+        .await;
     }
     partition.restart_aggregators(&mut service, 0..4);
     service.start_nodes().await;
@@ -157,7 +168,10 @@ async fn restored_deployment_directory_gives_no_receipt_and_no_second_outcome() 
     wait_until("the status reports every replica's state as lost", || {
         let status = service.run_client_command("status");
         let replicas = status.lines().filter(|line| line.starts_with("replica"));
-        replicas.filter(|line| line.contains("no state")).count() == ENCLAVES.len()
+        replicas
+            .filter(|line| line.contains("without its state"))
+            .count()
+            == ENCLAVES.len()
     });
 }
 

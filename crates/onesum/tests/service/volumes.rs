@@ -262,7 +262,9 @@ async fn a_recovered_copy_uses_the_store_of_the_original_only_after_set_store() 
     let mut original = Service::create(build_options(Backend::Local));
     let store = original.workspace.resolve("store");
     plan_external_store(&original, &store);
-    original.run_operator_command("format");
+    // The copy shares the genesis, so the original's certificates verify under its chain.
+    original.start_nodes().await;
+    stop_nodes(&mut original);
     let workspace = Workspace::new();
     copy_contents(
         &original,

@@ -1,0 +1,121 @@
+//! What every command that changes the roster does: it connects, has the owners sign, gets the hosts'
+//! permits, and waits until a quorum of replicas has decided. No round pauses.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_admin::{Admin, AdminError};
+use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Roster, SigningKey};
+use onesum_quorum::LinkRequest;
+
+use crate::files::{self, Mode};
+use crate::ledger_connection::LedgerConnection;
+use crate::replica_inspection::{StartedReplica, wait_for_started_replicas};
+use crate::topology::Placement;
+use crate::{ClusterError, Deployment, Node, layout};
+
+/// What a command that changes the roster needs from its caller.
+pub struct LinkOptions<'a> {
+    /// The `onesum` binary, which runs the stopped nodes of one host for the duration of the call.
+    pub program: &'a Path,
+    /// Files of the owners' keys, in addition to those in the authority's directory.
+    pub owner_key_files: &'a [PathBuf],
+    /// Gets each step that the operator must take while the call waits.
+    pub request_step: &'a (dyn Fn(OperatorStep) + Sync),
+}
+
+/// A step for which a command waits.
+#[derive(Clone, Copy, Debug)]
+pub enum OperatorStep<'a> {
+    /// Run `onesum permit` with this file on each replica's host.
+    Permit(&'a Path),
+    /// Copy this file under `hosts/` to its host.
+    CopyFile(&'a Path),
+    /// Start this new node, whose host has this directory.
+    StartNode(&'a Path, &'a Node),
+}
+
+/// The contents of [`layout::ROSTER_CHANGE_FILE`]. A host has only the first trust file, so it needs
+/// `chain` to know the current owners.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RosterChangeFile {
+    pub chain: EpochChain,
+    pub request: LinkRequest,
+}
+
+impl Document for RosterChangeFile {
+    const NAME: &'static str = "roster change";
+    const MAGIC: [u8; 4] = *b"1SRC";
+}
+
+/// A connection to a ledger that a quorum of replicas has confirmed. Dropping it kills the nodes that it started.
+pub(crate) struct ReplicaSession {
+    pub admin: Admin,
+    owner_keys: [SigningKey; OWNER_THRESHOLD],
+    _started: Vec<StartedReplica>,
+    _connection: LedgerConnection,
+}
+
+impl Deployment {
+    /// Connects to the ledger and the replicas. Calls to the index of one of `new_replicas` go to that node.
+    pub(crate) async fn connect_replicas(
+        &self,
+        options: &LinkOptions<'_>,
+        new_replicas: &[Placement],
+    ) -> Result<ReplicaSession, ClusterError> {
+        self.require_current_release()?;
+        let owner_keys = self.read_owner_keys(options.owner_key_files)?;
+        self.format_local_storage().await?;
+        let mut connection = self.connect_ledger(options.program).await?;
+        let access = &mut connection.access;
+        let new_indexes = Vec::from_iter(new_replicas.iter().map(|node| node.index as u8));
+        let started = self.start_stopped_replicas(options.program, &new_indexes, access)?;
+        self.route_replicas(&mut access.enclave_urls, new_replicas)?;
+        let admin = Admin::connect(access).await?;
+        wait_for_started_replicas(&started).await;
+        if admin.read_trust().await?.task.links().is_empty() {
+            if !new_replicas.is_empty() {
+                let reason = "the genesis needs the first replicas; start the deployment once before you change them";
+                return Err(ClusterError::InvalidOption(reason.to_owned()));
+            }
+            admin.complete_link().await?;
+        }
+        admin.verify_ledger().await?;
+        Ok(ReplicaSession {
+            admin,
+            owner_keys,
+            _started: started,
+            _connection: connection,
+        })
+    }
+
+    /// Returns once the roster is one that `edit` does not change.
+    pub(crate) async fn change_roster(
+        &self,
+        session: &ReplicaSession,
+        options: &LinkOptions<'_>,
+        edit: impl FnOnce(&mut Roster),
+    ) -> Result<(), ClusterError> {
+        let ledger = session.admin.verify_ledger().await?;
+        let signing = ledger.sign_roster_change(session.owner_keys.each_ref(), edit);
+        let Some(request) = signing.await? else {
+            return Ok(());
+        };
+        let chain = session.admin.read_trust().await?.task.to_chain();
+        let file = RosterChangeFile { chain, request };
+        let paths = [self.authority_directory.join(layout::ROSTER_CHANGE_FILE)];
+        files::replace_files(&paths, &file.to_bytes(), Mode::Public)?;
+        self.write_local_permits(&file.request)?;
+        ledger.begin_roster_change(&file.request).await?;
+        let request_permits = || (options.request_step)(OperatorStep::Permit(&paths[0]));
+        let trust = (self.complete_link(&session.admin, request_permits).await)
+            .map_err(|error| ClusterError::RosterChangeIncomplete(error.into()))?;
+        // A command on a copy of the authority's directory can replace the pending link.
+        match file.request.is_in_chain(&trust) {
+            true => Ok(()),
+            false => Err(ClusterError::RosterChangeIncomplete(
+                AdminError::OutdatedRequest.into(),
+            )),
+        }
+    }
+}
