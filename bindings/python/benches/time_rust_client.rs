@@ -25,8 +25,8 @@ async fn main() -> anyhow::Result<()> {
         .map(|url| url.parse())
         .collect::<Result<_, _>>()?;
     let client = Client::new(read_trust_file(trust_path)?, urls)?;
-    let layout = client.trust().task.layout();
-    let update: Arc<[i32]> = npy::read_update(update_path.as_ref(), layout)?.into();
+    let task = &client.trust().task;
+    let update: Arc<[i32]> = npy::read_update(update_path.as_ref(), task)?.into();
     let open_round = client.fetch_open_round().await?;
 
     for line in std::io::stdin().lines() {

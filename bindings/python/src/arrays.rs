@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
-use onesum_crypto::{Layout, UpdateError};
-use onesum_protocol::{Digest, ModelDigest, Update, UpdateNoise};
+use onesum_crypto::UpdateError;
+use onesum_protocol::{Task, Digest, ModelDigest, Update, UpdateNoise};
 use onesum_tensors::{DataType, Tensor, Values, bf16, f16};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -84,7 +84,7 @@ impl Update for OwnedUpdate {
 /// Accepts any integer type and shape, flattened in C order.
 pub(crate) fn copy_values(
     update: &Bound<'_, PyAny>,
-    layout: &Layout,
+    task: &Task,
 ) -> PyResult<Zeroizing<Box<[i32]>>> {
     let original = convert_to_array(update)?;
     let dtype = original.dtype();
@@ -98,7 +98,7 @@ pub(crate) fn copy_values(
     if may_wrap {
         let is_wrapped = original.call_method1("__ne__", (&*array,))?;
         if is_wrapped.call_method0("any")?.is_truthy()? {
-            let minimum = i32::MIN >> (i32::BITS - layout.value_bits());
+            let minimum = i32::MIN >> (i32::BITS - task.parameters().value_bits);
             let error = UpdateError::Range {
                 index: is_wrapped.call_method0("argmax")?.extract()?,
                 minimum,

@@ -1,13 +1,14 @@
 //! The client of one task.
 
 use std::env;
+use std::num::NonZeroUsize;
 use std::path::{self, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use onesum_client::{
     Bundle, CheckInOptions, ClientError, ClientOptions, DeviceFile, Gap, ReplyTime, SubmitOptions,
-    Wait, is_update_attempted, prepare_upload, read_key_file,
+    Wait, is_update_attempted, prepare_upload_with_threads, read_key_file,
 };
 use onesum_cluster::layout;
 use onesum_protocol::api::ErrorCode;
@@ -23,7 +24,7 @@ use crate::device::Device;
 use crate::errors::{CredentialError, IntoPyErr, IntoPyResult, convert_refusal};
 use crate::follower::{Follower, Item};
 use crate::model::{check_shapes, format_model, resolve_model};
-use crate::results::{RoundResult, separate_gap};
+use crate::results::{CheckReport, RoundResult, separate_gap};
 use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
 };
@@ -40,6 +41,7 @@ pub(crate) struct Client {
     pub trust: Arc<onesum_protocol::Trust>,
     urls: Vec<Url>,
     options: ClientOptions,
+    thread_count: NonZeroUsize,
     /// Only `assign_model` and `publish_model` read the file.
     trainer_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
@@ -48,7 +50,7 @@ pub(crate) struct Client {
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (trust, urls, *, download_urls = None, trainer_key = None, retry_timeout = None, outage_timeout = None))]
+    #[pyo3(signature = (trust, urls, *, download_urls = None, trainer_key = None, retry_timeout = None, outage_timeout = None, thread_count = 1))]
     fn new(
         trust: &Bound<'_, PyAny>,
         urls: &Bound<'_, PyAny>,
@@ -56,7 +58,10 @@ impl Client {
         trainer_key: Option<PathBuf>,
         retry_timeout: Option<f64>,
         outage_timeout: Option<f64>,
+        thread_count: usize,
     ) -> PyResult<Self> {
+        let thread_count = NonZeroUsize::new(thread_count)
+            .ok_or_else(|| PyValueError::new_err("thread_count is 0; expected at least 1"))?;
         let mut options = ClientOptions {
             download_urls: download_urls
                 .map(parse_urls)
@@ -70,7 +75,7 @@ impl Client {
         if let Some(seconds) = outage_timeout {
             options.outage_timeout = convert_seconds("outage_timeout", seconds)?;
         }
-        Self::create(
+        let client = Self::create(
             trust.py(),
             Trust::resolve(trust)?,
             parse_urls(urls)?,
@@ -78,7 +83,8 @@ impl Client {
             find_trainer_key(trainer_key, trust)
                 .map(path::absolute)
                 .transpose()?,
-        )
+        )?;
+        Ok(Self { thread_count, ..client })
     }
 
     /// The trust file that every reply is checked against.
@@ -230,6 +236,7 @@ impl Client {
             round: round_number.map(convert_round_number).transpose()?,
             pace,
             wait_for_selection,
+            thread_count: self.thread_count,
             ..SubmitOptions::default()
         };
         let (py, update) = (update.py(), self.extract_update(update, model)?);
@@ -256,7 +263,7 @@ impl Client {
         training_token: Option<String>,
     ) -> PyResult<PreparedUpload> {
         let (py, update) = (update.py(), self.extract_update(update, model)?);
-        if open_round.0.round.task().root() != self.trust.task.root() {
+        if open_round.0.round.task().id() != self.trust.task.id() {
             return Err(PyValueError::new_err(
                 "open_round is of another task than the client",
             ));
@@ -285,7 +292,7 @@ impl Client {
             .detach(|| onesum_client::load_receipt_header(&store, &self.trust.task))
             .into_py_result()?;
         let inner = py
-            .detach(move || prepare_upload(&store, &round, &update))
+            .detach(move || prepare_upload_with_threads(&store, &round, &update, self.thread_count))
             .into_py_result()?;
         Ok(PreparedUpload {
             inner,
@@ -351,6 +358,24 @@ impl Client {
             round,
             block_on_with_timeout(py, timeout, separate_gap(fetch))?,
         )
+    }
+
+    /// The routine check: like `fetch_result`, but it verifies only a private sample of the sum's rows, in
+    /// about 0.3 MB, and returns no values. After an exception, another call requests the same rows.
+    #[pyo3(signature = (round_number, *, receipt = None, device = None, wait = true, timeout = None))]
+    fn check_round<'py>(
+        &self,
+        py: Python<'py>,
+        round_number: i64,
+        receipt: Option<&Receipt>,
+        device: Option<&Device>,
+        wait: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, CheckReport>> {
+        let client = self.get_device_client(py, select_witness_device(device, receipt))?;
+        let round = convert_round_number(round_number)?;
+        let check = client.check_round(round, receipt.map(|receipt| &receipt.signed), convert_wait(wait));
+        CheckReport::export(py, round, block_on_with_timeout(py, timeout, separate_gap(check))?)
     }
 
     /// Like `fetch_result`, and also validates every member's entry. With `bundle_directory`, it
@@ -433,6 +458,7 @@ impl Client {
         let keywords = keywords.into_py_dict(py)?;
         let download_urls = self.options.download_urls.iter().map(Url::as_str);
         keywords.set_item("download_urls", download_urls.collect::<Vec<_>>())?;
+        keywords.set_item("thread_count", self.thread_count.get())?;
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
         Ok(((self.get_trust(), self.urls()), keywords))
     }
@@ -454,6 +480,7 @@ impl Client {
             trust,
             urls,
             options,
+            thread_count: NonZeroUsize::MIN,
             trainer_key_path,
             inner: Mutex::new(ProcessLocal::EMPTY),
         };
@@ -513,7 +540,7 @@ impl Client {
         let (task, given) = (&self.trust.task, resolve_model(model)?);
         let Ok(encoded) = update.cast::<EncodedUpdate>().map(Bound::get) else {
             return Ok(OwnedUpdate {
-                values: copy_values(update, task.layout())?,
+                values: copy_values(update, task)?,
                 model_digest: given,
                 encoding: Encoding::default(),
             });
@@ -524,7 +551,7 @@ impl Client {
             return Err(ClientError::InconsistentModel { bound, given }.into_py_err());
         }
         Ok(OwnedUpdate {
-            values: copy_values(encoded.values.bind(update.py()), task.layout())?,
+            values: copy_values(encoded.values.bind(update.py()), task)?,
             model_digest: bound,
             encoding: encoded.encoding.clone(),
         })

@@ -229,7 +229,8 @@ fn describe_update(
             Ok(InitOptions {
                 dimension: schema.dimension() as u32,
                 value_bits: schema.task_value_bits(),
-                norm_bound: Some(schema.select_norm_bound(norm_bound).into_py_result()?),
+                norm_bound: schema.select_norm_bound(norm_bound).into_py_result()?,
+                value_type: schema.value_type(),
                 schema_digest: Some(schema.digest()),
                 schema_json: schema.to_trust_entry(),
                 min_member_count: (schema

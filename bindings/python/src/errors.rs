@@ -1,11 +1,11 @@
 //! Maps each Rust error to its class in `python/onesum/errors.py`.
 
 use onesum_client::{
-    BudgetError, ClientError, DeviceError, FileError as RustFileError, RequestError,
+    BudgetError, BundleError, ClientError, DeviceError, FileError as RustFileError, RequestError,
 };
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
-    AssignmentError, SubmissionError, VerificationError as RustVerificationError,
+    AssignmentError, Document, SubmissionError, VerificationError as RustVerificationError,
 };
 use onesum_tensors::{DecodeError, EncodeError, TaskMismatch};
 use pyo3::exceptions::PyValueError;
@@ -30,6 +30,7 @@ import_exceptions!(
     ConflictingUpdateError,
     CredentialError,
     FileError,
+    FraudError,
     InvalidUpdateError,
     InvalidUploadError,
     ModelConflictError,
@@ -128,7 +129,11 @@ impl IntoPyErr for ClientError {
             Self::Verification(RustVerificationError::Aborted(reason)) => {
                 RoundAbortedError::new_err((message, format_abort_reason(reason)))
             }
+            Self::Verification(RustVerificationError::Fraud(proof)) => {
+                FraudError::new_err((message, proof.to_bytes()))
+            }
             Self::Verification(_)
+            | Self::Bundle(BundleError::SumMismatch)
             | Self::Epoch(_)
             | Self::MissingFile(_)
             | Self::Receipt(_)

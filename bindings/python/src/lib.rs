@@ -30,7 +30,7 @@ mod _native {
         follower::Follower,
         model::hash_model,
         privacy::Guarantee,
-        results::{MemberSet, Outcome, RoundResult, verify_bundle},
+        results::{CheckReport, MemberSet, Outcome, RoundResult, verify_bundle},
         runtime::draw_outage_pause,
         schema::{EncodedUpdate, Schema, WeightedMean},
         testing::prepare_oversized_upload,

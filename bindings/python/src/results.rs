@@ -205,6 +205,42 @@ impl RoundResult {
     }
 }
 
+/// An outcome whose sum has passed the routine check. It has no value of the sum.
+#[pyclass(frozen, get_all, extends = Outcome, module = "onesum")]
+#[derive(Default)]
+pub(crate) struct CheckReport {
+    /// Whether a receipt was given and is proven to be in the member list.
+    is_receipt_included: bool,
+    /// The indexes of the rows that are correct.
+    checked_rows: Vec<usize>,
+    /// The number of rows in the sum, which is 0 for an aborted round.
+    row_count: usize,
+    /// The size of all replies. It is 0 for a round in a gap.
+    downloaded_bytes: u64,
+}
+
+impl CheckReport {
+    pub fn export(
+        py: Python<'_>,
+        round: RoundNumber,
+        report: Result<onesum_client::CheckReport, Gap>,
+    ) -> PyResult<Bound<'_, Self>> {
+        let (base, this) = match report {
+            Ok(report) => (
+                Outcome::from(&report.outcome),
+                Self {
+                    is_receipt_included: report.is_receipt_included,
+                    checked_rows: report.checked_rows,
+                    row_count: report.row_count,
+                    downloaded_bytes: report.downloaded_bytes,
+                },
+            ),
+            Err(gap) => (Outcome::from_gap(gap, round), Self::default()),
+        };
+        Bound::new(py, PyClassInitializer::from(base).add_subclass(this))
+    }
+}
+
 /// Separates a gap, which counts as an abort, from the errors of `fetch`.
 pub(crate) async fn separate_gap<T>(
     fetch: impl Future<Output = Result<T, ClientError>>,

@@ -18,7 +18,7 @@ use crate::upload::{OpenRound, PreparedUpload};
 const MAX_FACTOR: u32 = onesum_protocol::MIN_MEMBER_COUNT;
 
 /// Returns the upload of a hostile device, which scales `update` to `factor` times the task's norm
-/// bound and forges its proof. The update gets none of the protections of `Client.prepare_upload`.
+/// bound, as far as its values' range allows, and forges its proof. The update gets none of the protections of `Client.prepare_upload`.
 #[pyfunction]
 pub(crate) fn prepare_oversized_upload(
     py: Python<'_>,
@@ -34,10 +34,9 @@ pub(crate) fn prepare_oversized_upload(
     }
     let round = (open_round.0.bind_model(update.model_digest)).into_py_result()?;
     update.schema.check_task(round.task()).into_py_result()?;
-    let values = copy_values(update.values.bind(py), round.task().layout())?;
+    let values = copy_values(update.values.bind(py), round.task())?;
     let submission =
         py.detach(|| prepare_oversized_submission(&round, device.0.device(), &values, factor));
-    let submission = submission.map_err(ClientError::from).into_py_result()?;
     let base_path = trust.0.build_base_path().map_err(ClientError::from);
     Ok(PreparedUpload {
         inner: onesum_client::PreparedUpload::from_submission(&round, submission),

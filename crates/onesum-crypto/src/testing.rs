@@ -12,7 +12,7 @@ use crate::prover::{Step, run_prover, write_header};
 use crate::result::encode_result;
 use crate::seeds::{compute_seed_digests, select_seeds};
 use crate::{
-    CertifiedResult, CommittedUpdate, Header, Layout, ResultIndex, RoundParameters, RoundPublicKey,
+    CertifiedResult, CommitmentTable, CommittedUpdate, Header, Layout, ResultIndex, RoundParameters, RoundPublicKey,
     SeedError, UploadAttempt, UploadId, compute_envelopes_digest,
 };
 
@@ -150,6 +150,26 @@ pub fn start_attempt<'a>(
         &compute_envelopes_digest(&attempt.envelopes),
     );
     Ok(attempt)
+}
+
+/// Scales `values` to `factor` times the norm that their runs may have, as far as `value_bits` allows, and
+/// commits to them without a check.
+pub fn commit_oversized_update<'a>(
+    table: &'a CommitmentTable,
+    values: &'a mut [i32],
+    factor: u32,
+) -> CommittedUpdate<'a> {
+    let layout = &table.layout;
+    let squared_norm: f64 = values.iter().map(|&value| f64::from(value).powi(2)).sum();
+    let max_norm = layout.run_bound() as f64 * (layout.run_count() as f64).sqrt();
+    let scale = f64::from(factor) * max_norm / squared_norm.sqrt().max(1.0);
+    let max_value = i32::MAX >> (i32::BITS - layout.value_bits());
+    for value in &mut *values {
+        *value = ((f64::from(*value) * scale) as i32).clamp(-max_value, max_value);
+    }
+    let mut runs = Vec::from_iter(values.chunks(layout.values_per_run));
+    runs.resize(layout.run_count(), &[]);
+    CommittedUpdate::from_runs(Executor::CurrentThread, table, runs, &[0; 32])
 }
 
 /// [`UploadAttempt::prepare_upload`] with `fault`. It never restarts.

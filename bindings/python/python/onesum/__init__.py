@@ -3,6 +3,7 @@
 from onesum._native import (
     MIN_MEMBER_COUNT,
     CheckIn,
+    CheckReport,
     Client,
     Device,
     EncodedUpdate,
@@ -30,6 +31,7 @@ from onesum.errors import (
     ConflictingUpdateError,
     CredentialError,
     FileError,
+    FraudError,
     InvalidUpdateError,
     InvalidUploadError,
     ModelConflictError,
@@ -58,6 +60,7 @@ from onesum.errors import (
 __all__ = [
     "MIN_MEMBER_COUNT",
     "CheckIn",
+    "CheckReport",
     "Client",
     "ClusterError",
     "ConflictingUpdateError",
@@ -67,6 +70,7 @@ __all__ = [
     "Enroller",
     "FileError",
     "Follower",
+    "FraudError",
     "Guarantee",
     "InvalidUpdateError",
     "InvalidUploadError",

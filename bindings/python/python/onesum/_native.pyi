@@ -13,6 +13,7 @@ from onesum.errors import AbortReason
 __all__ = [
     "MIN_MEMBER_COUNT",
     "CheckIn",
+    "CheckReport",
     "Client",
     "Device",
     "EncodedUpdate",
@@ -166,6 +167,17 @@ class RoundResult(Outcome):
     def is_receipt_included(self) -> bool: ...
 
 @final
+class CheckReport(Outcome):
+    @property
+    def is_receipt_included(self) -> bool: ...
+    @property
+    def checked_rows(self) -> list[int]: ...
+    @property
+    def row_count(self) -> int: ...
+    @property
+    def downloaded_bytes(self) -> int: ...
+
+@final
 class Follower(Generic[_Item_co]):
     @property
     def next_round_number(self) -> int: ...
@@ -229,6 +241,7 @@ class Client:
         trainer_key: _PathLike | None = None,
         retry_timeout: float | None = None,
         outage_timeout: float | None = None,
+        thread_count: int = 1,
     ) -> Self: ...
     @property
     def trust(self) -> Trust: ...
@@ -286,6 +299,15 @@ class Client:
         wait: bool = True,
         timeout: float | None = None,
     ) -> RoundResult: ...
+    def check_round(
+        self,
+        round_number: int,
+        *,
+        receipt: Receipt | None = None,
+        device: Device | None = None,
+        wait: bool = True,
+        timeout: float | None = None,
+    ) -> CheckReport: ...
     def audit_round(
         self,
         round_number: int,

@@ -136,6 +136,14 @@ class VerificationError(OnesumError):
     """An announcement, receipt or result is not authentic under the trust file."""
 
 
+class FraudError(VerificationError):
+    """The outcome certifies a wrong row. Save `proof` in a file, which `onesum verify` confirms."""
+
+    def __init__(self, message: str, proof: bytes) -> None:
+        super().__init__(message, proof)
+        self.proof = proof
+
+
 class RoundAbortedError(OnesumError):
     """A sum was requested from an aborted round."""
 
