@@ -1,7 +1,6 @@
-"""A feed-forward next-word model in NumPy, with the device's and the server's optimizer."""
+"""A feed-forward next-word model in NumPy, with a device's training."""
 
 from dataclasses import dataclass
-from typing import Any, Self
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -13,9 +12,6 @@ Tokens = NDArray[np.int32]
 
 CONTEXT_LENGTH = 3
 BATCH_SIZE = 256
-SERVER_LEARNING_RATE = 0.015
-SQUARE_DECAY = 0.99
-MIN_ROOT_MEAN_SQUARE = 1e-7
 
 
 def create_model(vocabulary_size: int, width: int, random: np.random.Generator) -> Tensors:
@@ -55,39 +51,6 @@ def train_on_device(
     for name, tensor in trained.items():
         tensor -= model[name]
     return trained, float(np.average(losses, weights=list(map(len, batches))))
-
-
-class ServerOptimizer:
-    """Applies the devices' mean change to a model, by RMSProp. Momentum oscillates on stale changes."""
-
-    def __init__(self, model: Tensors) -> None:
-        self.model = {name: tensor.copy() for name, tensor in model.items()}
-        self._squares = {name: np.zeros(tensor.shape) for name, tensor in model.items()}
-        self._step_count = 0
-
-    @classmethod
-    def from_state(cls, state: dict[str, NDArray[Any]]) -> Self:
-        """Reverses `export_state`."""
-        names = [key.removeprefix("model/") for key in state if key.startswith("model/")]
-        optimizer = cls({name: state[f"model/{name}"] for name in names})
-        optimizer._squares = {name: state[f"squares/{name}"] for name in names}
-        optimizer._step_count = int(state["step_count"])
-        return optimizer
-
-    def export_state(self) -> dict[str, NDArray[Any]]:
-        return {
-            **{f"model/{name}": tensor for name, tensor in self.model.items()},
-            **{f"squares/{name}": squares for name, squares in self._squares.items()},
-            "step_count": np.array(self._step_count),
-        }
-
-    def apply_change(self, mean_change: Tensors) -> None:
-        self._step_count += 1
-        correction = 1 - SQUARE_DECAY**self._step_count
-        for name, change in mean_change.items():
-            self._squares[name] += (1 - SQUARE_DECAY) * (np.square(change) - self._squares[name])
-            root_mean_square = np.sqrt(self._squares[name] / correction) + MIN_ROOT_MEAN_SQUARE
-            self.model[name] += SERVER_LEARNING_RATE * change / root_mean_square
 
 
 @dataclass(frozen=True)

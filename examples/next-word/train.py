@@ -17,9 +17,8 @@ import onesum
 from corpus import Corpus, load_corpus
 from device import OVERSIZE_FACTOR, Report, compute_checksum
 from fleet import MAX_EXAMPLE_COUNT, Fleet
-from model import ServerOptimizer, Tensors, compute_loss, create_model
+from model import compute_loss, create_model
 from plot import save_plot
-from trainer import save_state
 
 DEVICE_COUNT = 1_600
 CLIP_NORM = 0.05
@@ -63,9 +62,7 @@ def parse_arguments() -> argparse.Namespace:
 @contextmanager
 def run_trainer(cluster: onesum.LocalCluster, lead: int) -> Iterator[None]:
     """Runs trainer.py until the block ends, and then kills it."""
-    command = [sys.executable, str(Path(__file__).with_name("trainer.py")), "trainer.npz"]
-    command += ["--schema=schema.json", f"--trust={cluster.trust_path}", f"--lead={lead}"]
-    command += [f"--trainer-key={cluster.trainer_key_path}"]
+    command = [sys.executable, str(Path(__file__).with_name("trainer.py")), f"--lead={lead}"]
     command += [f"--url={url}" for url in cluster.client.urls]
     with subprocess.Popen(command, cwd=cluster.directory) as process:
         try:
@@ -74,14 +71,14 @@ def run_trainer(cluster: onesum.LocalCluster, lead: int) -> Iterator[None]:
             process.kill()
 
 
-def fetch_model(client: onesum.Client, round_number: int) -> Tensors:
+def fetch_model(client: onesum.Client, round_number: int) -> onesum.ModelFile:
     """Waits until the trainer has published the round's model."""
     deadline = time.monotonic() + MODEL_TIMEOUT_SECONDS
     while (digest := client.fetch_schedule().model_digests.get(round_number)) is None:
         if time.monotonic() > deadline:
             sys.exit(f"the trainer has published no model for round {round_number}")
         time.sleep(0.1)
-    return client.fetch_model(round_number, digest).load_tensors()
+    return client.fetch_model(round_number, digest)
 
 
 def check_round(result: onesum.RoundResult, reports: list[Report]) -> None:
@@ -90,6 +87,14 @@ def check_round(result: onesum.RoundResult, reports: list[Report]) -> None:
         sys.exit(f"the members of round {result.round_number} are not the receipted devices")
     if compute_checksum(result.sum) != sum(report.checksum for report in reports) % 2**64:
         sys.exit(f"the sum of round {result.round_number} is not that of the honest updates")
+
+
+def verify_model(cluster: onesum.LocalCluster, model: onesum.ModelFile) -> None:
+    """Raises unless `model` follows from the certified sums."""
+    (cluster.directory / "final.safetensors").write_bytes(model.to_bytes())
+    command = [sys.executable, "-m", "onesum", "verify-model", "final.safetensors"]
+    command += ["--archive=lineage", "--trust=trust.toml"]
+    subprocess.run(command, cwd=cluster.directory, stdout=sys.stderr, check=True)
 
 
 def train_variant(name: str, corpus: Corpus, arguments: argparse.Namespace) -> list[float]:
@@ -114,7 +119,7 @@ def train_variant(name: str, corpus: Corpus, arguments: argparse.Namespace) -> l
             for device in devices:
                 device.set_privacy_budget(guarantee.zcdp)
         (cluster.directory / "schema.json").write_text(schema.to_json(), "utf-8")
-        save_state(cluster.directory / "trainer.npz", ServerOptimizer(model), 1)
+        (cluster.directory / "initial.safetensors").write_bytes(onesum.ModelFile(model).to_bytes())
         fleet = Fleet(client, schema, devices, corpus.device_passages, arguments.cores)
         stack.enter_context(closing(fleet))
         trainer = stack.enter_context(ExitStack())
@@ -127,11 +132,12 @@ def train_variant(name: str, corpus: Corpus, arguments: argparse.Namespace) -> l
             if number == arguments.rounds // 2:
                 trainer.close()
                 trainer.enter_context(run_trainer(cluster, arguments.lead))
-            model = fetch_model(client, number + arguments.lead)
-            losses.append(compute_loss(model, corpus.held_out_passages))
+            file = fetch_model(client, number + arguments.lead)
+            losses.append(compute_loss(file.load_tensors(), corpus.held_out_passages))
             refused_count = sum(report.is_refused for report in reports)
             counts = {"members": result.member_count, "refused": refused_count}
             print_record(variant=name, round=number, **counts, loss=round(losses[-1], 4))
+        verify_model(cluster, file)
     return losses
 
 

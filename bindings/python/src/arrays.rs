@@ -6,7 +6,7 @@ use std::ops::Range;
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
 use onesum_crypto::UpdateError;
-use onesum_protocol::{Task, Digest, ModelDigest, Update, UpdateNoise};
+use onesum_protocol::{Digest, ModelDigest, Task, Update, UpdateNoise};
 use onesum_tensors::{DataType, Tensor, Values, bf16, f16};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;

@@ -84,7 +84,10 @@ impl Client {
                 .map(path::absolute)
                 .transpose()?,
         )?;
-        Ok(Self { thread_count, ..client })
+        Ok(Self {
+            thread_count,
+            ..client
+        })
     }
 
     /// The trust file that every reply is checked against.
@@ -374,8 +377,16 @@ impl Client {
     ) -> PyResult<Bound<'py, CheckReport>> {
         let client = self.get_device_client(py, select_witness_device(device, receipt))?;
         let round = convert_round_number(round_number)?;
-        let check = client.check_round(round, receipt.map(|receipt| &receipt.signed), convert_wait(wait));
-        CheckReport::export(py, round, block_on_with_timeout(py, timeout, separate_gap(check))?)
+        let check = client.check_round(
+            round,
+            receipt.map(|receipt| &receipt.signed),
+            convert_wait(wait),
+        );
+        CheckReport::export(
+            py,
+            round,
+            block_on_with_timeout(py, timeout, separate_gap(check))?,
+        )
     }
 
     /// Like `fetch_result`, and also validates every member's entry. With `bundle_directory`, it

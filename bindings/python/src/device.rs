@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use onesum_client::{DeviceFile, DeviceStore, TrainingToken};
-use onesum_protocol::{Credential, DeviceId, Document};
+use onesum_protocol::{Credential, DeviceId, Document, SigningKey};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -141,28 +141,45 @@ impl Enroller {
         count: usize,
         output_directory: PathBuf,
     ) -> PyResult<Vec<Device>> {
-        let mut builder = DirBuilder::new();
-        py.detach(|| {
-            builder
-                .recursive(true)
-                .mode(0o700)
-                .create(&output_directory)
-        })
+        write_devices(py, count, &output_directory, || self.0.enroll_device())
+    }
+}
+
+/// Generates `count` devices in `output_directory`, whose credentials no deployment accepts.
+#[pyfunction]
+pub(crate) fn enroll_simulated_devices(
+    py: Python<'_>,
+    count: usize,
+    output_directory: PathBuf,
+) -> PyResult<Vec<Device>> {
+    let enrolment_key = SigningKey::generate();
+    write_devices(py, count, &output_directory, || {
+        onesum_protocol::Device::enroll(&enrolment_key)
+    })
+}
+
+fn write_devices(
+    py: Python<'_>,
+    count: usize,
+    output_directory: &Path,
+    create_device: impl Fn() -> onesum_protocol::Device + Sync,
+) -> PyResult<Vec<Device>> {
+    let mut builder = DirBuilder::new();
+    py.detach(|| builder.recursive(true).mode(0o700).create(output_directory))
         .map_err(|cause| {
             let directory = output_directory.display();
             FileError::new_err(format!("cannot create {directory}: {cause}"))
         })?;
-        let enroll_device = |_| {
-            let device = self.0.enroll_device();
-            let path = output_directory.join(format!("{}.json", device.id()));
-            run_blocking(move || DeviceFile::create(path, &device).map(|file| Device(file.into())))
-        };
-        let devices = stream::iter(0..count).map(enroll_device);
-        block_on(
-            py,
-            devices
-                .buffer_unordered(MAX_CONCURRENT_WRITES)
-                .try_collect(),
-        )
-    }
+    let enroll_device = |_| {
+        let device = create_device();
+        let path = output_directory.join(format!("{}.json", device.id()));
+        run_blocking(move || DeviceFile::create(path, &device).map(|file| Device(file.into())))
+    };
+    let devices = stream::iter(0..count).map(enroll_device);
+    block_on(
+        py,
+        devices
+            .buffer_unordered(MAX_CONCURRENT_WRITES)
+            .try_collect(),
+    )
 }

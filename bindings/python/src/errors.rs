@@ -33,6 +33,7 @@ import_exceptions!(
     FraudError,
     InvalidUpdateError,
     InvalidUploadError,
+    LineageError,
     ModelConflictError,
     ModelPendingError,
     NotSelectedError,
@@ -169,6 +170,27 @@ impl IntoPyErr for onesum_cluster::ClusterError {
         match self.is_usage_error() {
             true => PyValueError::new_err(self.to_string()),
             false => ClusterError::new_err(self.to_string()),
+        }
+    }
+}
+
+impl IntoPyErr for onesum_training::LineageError {
+    fn into_py_err(self) -> PyErr {
+        match self {
+            Self::File(error) => error.into_py_err(),
+            Self::Schema(error) => error.into_py_err(),
+            Self::Decode(error) => error.into_py_err(),
+            Self::InvalidRound {
+                cause: cause @ RustVerificationError::Fraud(_),
+                ..
+            } => ClientError::from(cause).into_py_err(),
+            Self::InvalidRound { .. } | Self::Chain(_) => {
+                VerificationError::new_err(self.to_string())
+            }
+            Self::InvalidOptimizer(_) | Self::UnusableTensor { .. } | Self::NoInitialModel(_) => {
+                PyValueError::new_err(self.to_string())
+            }
+            _ => LineageError::new_err(self.to_string()),
         }
     }
 }

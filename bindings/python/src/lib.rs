@@ -10,6 +10,7 @@ mod device;
 mod errors;
 mod follower;
 mod lazy_statics;
+mod lineage;
 mod model;
 mod privacy;
 mod results;
@@ -26,8 +27,9 @@ mod _native {
     use crate::{
         client::Client,
         cluster::LocalCluster,
-        device::{Device, Enroller},
+        device::{Device, Enroller, enroll_simulated_devices},
         follower::Follower,
+        lineage::{FedAdam, FedAvg, Lineage, Optimizer, TrainingStep},
         model::hash_model,
         privacy::Guarantee,
         results::{CheckReport, MemberSet, Outcome, RoundResult, verify_bundle},

@@ -17,7 +17,7 @@ use crate::trust::Trust;
 use crate::upload::Receipt;
 
 /// The `abort_reason` of a round in a gap.
-const GAP_REASON: &str = "round_in_gap";
+pub(crate) const GAP_REASON: &str = "round_in_gap";
 
 /// How a round ended, as the enclave replicas certified it, or the gap of a recovery that it is in.
 #[pyclass(frozen, subclass, module = "onesum")]

@@ -288,6 +288,12 @@ impl EncodedUpdate {
         self.encoding.is_clipped
     }
 
+    /// The digest of the schema that encoded it.
+    #[getter]
+    fn schema_digest(&self) -> String {
+        self.schema.digest().to_string()
+    }
+
     /// The digest of the model that `encode` was given.
     #[getter(model_digest)]
     fn get_model_digest(&self) -> Option<String> {

@@ -90,9 +90,10 @@ def test_a_device_trains_on_the_model_of_its_check_in(
 def sample(cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path) -> dict[str, Any]:
     """Returns the manual's functions, once round 1 has its model and selects `device`."""
     page, script = REPOSITORY_DIRECTORY / "docs/training.md", tmp_path / "sample.py"
-    script.write_text(page.read_text("utf-8").partition("```python\n")[2].partition("```")[0])
+    section = page.read_text("utf-8").partition("## Devices")[2]
+    script.write_text(section.partition("```python\n")[2].partition("```")[0])
     sample = runpy.run_path(str(script))
-    sample["publish_model"](cluster.client, 1, TENSORS)
+    cluster.client.publish_model(1, onesum.ModelFile(TENSORS, settings='{"learning_rate": 0.1}'))
     while not cluster.client.check_in(device).is_selected:
         pass
     return sample

@@ -29,33 +29,20 @@ def test_the_next_word_model_learns_privately_under_attack_and_through_a_restart
 
 def train_unquantized(round_count, vocabulary_size, width):
     """Repeats the plain variant's draws without onesum, and yields each round's loss."""
+    from baseline import ExactTrainer
     from corpus import load_corpus
     from device import Behavior
     from fleet import draw_behaviors, draw_examples
-    from model import ServerOptimizer, compute_loss, create_model, train_on_device
-    from train import CLIP_NORM, DEVICE_COUNT
-    from trainer import SETTINGS
-
-    def compute_change(examples):
-        change, _ = train_on_device(
-            optimizer.model, examples, json.loads(SETTINGS)["learning_rate"]
-        )
-        change = {name: tensor.clip(-CLIP_NORM, CLIP_NORM) for name, tensor in change.items()}
-        norm = np.linalg.norm([np.linalg.norm(tensor) for tensor in change.values()])
-        return {name: tensor * min(1, CLIP_NORM / norm) for name, tensor in change.items()}
+    from model import compute_loss, create_model
+    from train import DEVICE_COUNT
 
     corpus, random = load_corpus(vocabulary_size, DEVICE_COUNT), np.random.default_rng(0)
-    optimizer = ServerOptimizer(create_model(vocabulary_size, width, random))
+    trainer = ExactTrainer(create_model(vocabulary_size, width, random))
     for _ in range(round_count):
         example_sets = [draw_examples(passage, random) for passage in corpus.device_passages]
         jobs = zip(example_sets, draw_behaviors(DEVICE_COUNT, 0, random), strict=True)
-        changes = [
-            compute_change(examples) for examples, kind in jobs if kind is Behavior.COMPLETES
-        ]
-        optimizer.apply_change(
-            {name: np.mean([change[name] for change in changes], 0) for name in optimizer.model}
-        )
-        yield compute_loss(optimizer.model, corpus.held_out_passages)
+        trainer.run_round([examples for examples, kind in jobs if kind is Behavior.COMPLETES])
+        yield compute_loss(trainer.model, corpus.held_out_passages)
 
 
 def test_the_next_word_model_learns_like_the_unquantized_baseline(tmp_path, monkeypatch):
@@ -66,3 +53,12 @@ def test_the_next_word_model_learns_like_the_unquantized_baseline(tmp_path, monk
     assert losses[1] < losses[0] - 0.01
     monkeypatch.syspath_prepend(script.parent)
     np.testing.assert_allclose(losses, list(train_unquantized(2, 200, 8)), rtol=0, atol=1e-3)
+
+
+def test_the_baseline_compares_a_simulation_with_exact_means():
+    script = REPOSITORY_DIRECTORY / "examples/next-word/baseline.py"
+    options = ["--rounds=2", "--members=5", "--vocabulary-size=200", "--width=8"]
+    output = subprocess.check_output([sys.executable, script, *options])
+    last = json.loads(output.splitlines()[-1])
+    assert last["round"] == 2
+    np.testing.assert_allclose(last["loss"], last["exact_loss"], rtol=0.005)

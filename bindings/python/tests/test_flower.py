@@ -214,9 +214,9 @@ def test_a_negative_weight_does_not_end_the_run(simulation: Simulation, honest_w
     @app.train()
     def train(message: Message, context: Context) -> Message:
         if get_index(context) == 0:
-            # The client scales this down to the norm bound.
-            values = np.zeros(SCHEMA.dimension, np.int64)
-            values[0] = -(2**31)
+            # The encoding of zeros has only its weight.
+            zeros = SCHEMA.encode(name_tensors(MODEL), weight=1_000, device=device, model=None)
+            values = -zeros.values
             client.submit(device, values, model=hash_train_message(message, context.run_config))
         # One node's metric has another shape.
         loss = [0.25, 0.5] if get_index(context) == 0 else 0.25

@@ -115,7 +115,7 @@ def test_a_bounded_round_reports_clipping_and_certifies_its_model(tmp_path: Path
         schema, round_seconds=ROUND_SECONDS, min_member_count=1_001
     ) as cluster:
         client, devices = cluster.client, cluster.enroll_devices(1_001)
-        assert (client.trust.norm_bound is not None, client.trust.min_member_count) == (True, 1_001)
+        assert client.trust.min_member_count == 1_001
         digest = client.assign_model(1, MODEL)
         updates = [
             schema.encode(large if index < 2 else small, weight=1, device=device, model=MODEL)
@@ -135,6 +135,6 @@ def test_a_bounded_round_reports_clipping_and_certifies_its_model(tmp_path: Path
     assert (result.model_digest, schema.decode(result).total_weight) == (digest, 1_001)
     expected_mean = (2 * 0.01 / 6**0.5 + 999 * 1e-4) / 1_001
     np.testing.assert_allclose(schema.decode(result).tensors["weight"], expected_mean, rtol=1e-5)
-    (tmp_path / "bundle/opening.bin").unlink()
-    with pytest.raises(onesum.OnesumError, match="opening"):
+    (tmp_path / "bundle/result.bin").unlink()
+    with pytest.raises(onesum.OnesumError, match=r"result\.bin"):
         onesum.verify_bundle(tmp_path / "bundle", client.trust)

@@ -58,11 +58,13 @@ def test_a_round_has_the_stated_noise_and_counts_against_each_budget():
         receipts = submit_all(client, devices, [encode_update(device, 0.02) for device in devices])
         assert [receipt.is_repeated for receipt in receipts] == [True] * 1_000 + [False] * 10
         result = client.fetch_result(cluster.close_round())
-        noise = result.sum[1:5_001]
-        first_noise = np.sum([update.values[1:5_001] for update in updates], 0)
-        assert noise.std() == pytest.approx(first_noise.std(), rel=0.1)
-        assert noise.mean() == pytest.approx(first_noise.mean() / 100, abs=noise.std() / 10)
-        assert abs(np.corrcoef(noise, first_noise)[0, 1]) < 0.1
+        # The rotated floats come first. Two encodings of the same tensors differ by their noise.
+        noise = result.sum[:5_000]
+        first_sum = np.sum([update.values[:5_000] for update in updates], 0)
+        other_sum = np.sum([encode_update(device, 0.02).values[:5_000] for device in devices], 0)
+        noise_difference = first_sum - other_sum
+        assert noise.std() == pytest.approx(noise_difference.std() / 2**0.5, rel=0.1)
+        assert abs(np.corrcoef(noise, noise_difference)[0, 1]) < 0.1
         assert SCHEMA.decode(result).total_weight == 0
 
         copy_path = cluster.directory / "copy.json"

@@ -19,7 +19,7 @@ from support import DIMENSION, REPOSITORY_DIRECTORY, ROUND_SECONDS, THREAD_COUNT
 
 import onesum
 
-FIRST_ROUND = 1_000_001
+FIRST_ROUND = 1_000_000_001
 MODEL = b"model"
 
 
@@ -117,7 +117,7 @@ def test_trainers_devices_and_auditors_cross_a_gap(tmp_path: Path) -> None:
 
         lost_result = create_client().fetch_result(2, receipt=lost_receipt)
         assert (lost_result.round_number, lost_result.is_receipt_included) == (2, False)
-        with pytest.raises(onesum.RoundAbortedError, match="continues at round 1000001"):
+        with pytest.raises(onesum.RoundAbortedError, match="continues at round 1000000001"):
             _ = lost_result.sum
         with pytest.raises(onesum.RoundInGapError) as refusal:
             create_client().assign_model(3, MODEL)

@@ -1,5 +1,6 @@
 """Fetching, verifying and following results."""
 
+import pickle
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -148,3 +149,22 @@ def test_a_timeout_at_any_point_of_a_request_raises_only_its_own_error(
 
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(fetch_result, np.linspace(0, 0.02, 500)))
+
+
+def test_the_routine_check_proves_inclusion_and_returns_no_sum(
+    client: onesum.Client, published_round: PublishedRound
+) -> None:
+    report = client.check_round(published_round.number, receipt=published_round.receipts[0])
+    assert report.digest == client.fetch_result(published_round.number).digest
+    assert report.is_receipt_included
+    assert report.checked_rows == list(range(report.row_count)) != []
+    assert 0 < report.downloaded_bytes < 300_000
+    assert not hasattr(report, "sum")
+
+    aborted = client.check_round(published_round.number - 1)
+    assert (aborted.abort_reason, aborted.checked_rows) == ("too_few_members", [])
+
+
+def test_a_fraud_proof_leaves_a_worker_process() -> None:
+    error = pickle.loads(pickle.dumps(onesum.FraudError("row 3 is wrong", b"proof")))
+    assert (str(error), error.proof) == ("row 3 is wrong", b"proof")

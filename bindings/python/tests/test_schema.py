@@ -67,8 +67,7 @@ def test_devices_round_independently(cluster: onesum.LocalCluster) -> None:
         schema.encode(tensors, weight=1, device=device, model=None).values
         for device in cluster.enroll_devices(2)
     )
-    assert np.ptp(first[1:]) == 1
-    assert (first != second).any()
+    assert np.abs(first - second).max() == 1
 
 
 def test_rounding_does_not_depend_on_the_public_device_id(

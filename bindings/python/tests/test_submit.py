@@ -82,10 +82,12 @@ def fetch_expired_round(client: onesum.Client) -> onesum.OpenRound:
             with closing(HTTPConnection(urlsplit(client.urls[0]).netloc)) as connection:
                 connection.request("GET", self.path)
                 reply = connection.getresponse()
-                body = json.load(reply) | {"remaining_ms": 1}
+                body = reply.read()
+            if self.path.endswith("/rounds/current"):
+                body = json.dumps(json.loads(body) | {"remaining_ms": 1}).encode()
             self.send_response(reply.status)
             self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
+            self.wfile.write(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -250,3 +252,13 @@ def test_a_file_s_text_in_place_of_its_path_is_not_quoted(
     with pytest.raises(onesum.FileError, match="instead of its path") as device_error:
         onesum.Device(json.dumps(contents))
     assert contents["private_key"] not in str(device_error.value)
+
+
+def test_a_client_keeps_its_thread_count_in_a_worker_process(
+    client: onesum.Client, device: onesum.Device
+) -> None:
+    with pytest.raises(ValueError, match="thread_count is 0"):
+        onesum.Client(client.trust, client.urls, thread_count=0)
+    copy = pickle.loads(pickle.dumps(onesum.Client(client.trust, client.urls, thread_count=4)))
+    assert copy.__getnewargs_ex__()[1]["thread_count"] == 4
+    assert copy.submit(device, np.arange(client.trust.dimension)).device_id == device.id

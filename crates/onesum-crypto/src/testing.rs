@@ -12,8 +12,8 @@ use crate::prover::{Step, run_prover, write_header};
 use crate::result::encode_result;
 use crate::seeds::{compute_seed_digests, select_seeds};
 use crate::{
-    CertifiedResult, CommitmentTable, CommittedUpdate, Header, Layout, ResultIndex, RoundParameters, RoundPublicKey,
-    SeedError, UploadAttempt, UploadId, compute_envelopes_digest,
+    CertifiedResult, CommitmentTable, CommittedUpdate, Header, Layout, ResultIndex,
+    RoundParameters, RoundPublicKey, SeedError, UploadAttempt, UploadId, compute_envelopes_digest,
 };
 
 /// If set, it receives each value that derives from a secret at the moment that it becomes public.

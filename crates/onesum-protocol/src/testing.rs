@@ -11,7 +11,8 @@ pub use onesum_crypto::testing::{Check, Fault};
 pub use self::layout::fingerprint_layout;
 pub use self::mutants::generate_mutants;
 pub use self::uploads::{
-    create_body_generator, prepare_dropout, prepare_faulty_submission, prepare_oversized_submission, write_upload,
+    create_body_generator, prepare_dropout, prepare_faulty_submission,
+    prepare_oversized_submission, write_upload,
 };
 use crate::{
     Announcement, Attestation, Certificate, Descriptor, Device, DeviceId, Digest,

@@ -193,7 +193,8 @@ fn decode_floats(
 ) -> Values<'static> {
     let means = sums.map(|sum| clamp_magnitude(sum * scale, clip));
     match dtype {
-        DataType::Float16 => means.map(f16::from_f64).collect::<Vec<_>>().into(),
+        // `from_f64` rounds twice on some processors, and a replay of a lineage needs the same bits on all.
+        DataType::Float16 => means.map(f16::from_f64_const).collect::<Vec<_>>().into(),
         DataType::BFloat16 | DataType::Float32 => {
             means.map(|mean| mean as f32).collect::<Vec<_>>().into()
         }

@@ -116,6 +116,8 @@ enum Command {
     Check(commands::check::Arguments),
     /// Audit a result bundle, or confirm a fraud proof, offline
     Verify(commands::verify::Arguments),
+    /// Show that a model follows from the certified sums in a trainer's archive
+    VerifyModel(commands::verify_model::Arguments),
     /// Show an aggregator's view of the service
     Status(commands::status::Arguments),
     /// Load a cluster with simulated phones, and check every answer
@@ -187,6 +189,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Result(arguments) => commands::result::run(arguments),
         Command::Check(arguments) => commands::check::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
+        Command::VerifyModel(arguments) => commands::verify_model::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Simulate(arguments) => commands::simulate::run(arguments),
         Command::Audit(arguments) => commands::audit::run(arguments),

@@ -18,22 +18,28 @@ __all__ = [
     "Device",
     "EncodedUpdate",
     "Enroller",
+    "FedAdam",
+    "FedAvg",
     "Follower",
     "Guarantee",
+    "Lineage",
     "LocalCluster",
     "MemberSet",
     "ModelFile",
     "OpenRound",
+    "Optimizer",
     "Outcome",
     "PreparedUpload",
     "Receipt",
     "RoundResult",
     "Schedule",
     "Schema",
+    "TrainingStep",
     "Trust",
     "WeightedMean",
     "__version__",
     "draw_outage_pause",
+    "enroll_simulated_devices",
     "hash_model",
     "prepare_oversized_upload",
     "verify_bundle",
@@ -326,6 +332,7 @@ class Client:
     ) -> Follower[Outcome]: ...
 
 def draw_outage_pause() -> float: ...
+def enroll_simulated_devices(count: int, output_directory: _PathLike) -> list[Device]: ...
 def hash_model(
     model: Mapping[str, ArrayLike] | ModelFile | bytes, *, settings: bytes | None = None
 ) -> str: ...
@@ -398,6 +405,8 @@ class EncodedUpdate:
     @property
     def invalid_reason(self) -> str | None: ...
     @property
+    def schema_digest(self) -> str: ...
+    @property
     def is_clipped(self) -> bool: ...
     @property
     def model_digest(self) -> str | None: ...
@@ -410,6 +419,57 @@ class WeightedMean:
     def total_weight(self) -> int: ...
     @property
     def metrics(self) -> dict[str, float]: ...
+
+@disjoint_base
+class Optimizer: ...
+
+@final
+class FedAvg(Optimizer):
+    def __new__(cls, learning_rate: float = 1.0, *, momentum: float = 0.0) -> Self: ...
+
+@final
+class FedAdam(Optimizer):
+    def __new__(
+        cls, learning_rate: float, *, beta1: float = 0.9, beta2: float = 0.99, epsilon: float = 1e-7
+    ) -> Self: ...
+
+@final
+class TrainingStep:
+    @property
+    def round_number(self) -> int: ...
+    @property
+    def member_count(self) -> int: ...
+    @property
+    def abort_reason(self) -> AbortReason | None: ...
+    @property
+    def skip_reason(self) -> str | None: ...
+    @property
+    def total_weight(self) -> int: ...
+    @property
+    def metrics(self) -> dict[str, float]: ...
+
+@final
+class Lineage:
+    def __new__(
+        cls,
+        directory: _PathLike,
+        schema: Schema,
+        trust: Trust | None,
+        initial_model: ModelFile | None,
+        optimizer: Optimizer | None,
+        settings: str | None,
+    ) -> Self: ...
+    @property
+    def model(self) -> ModelFile: ...
+    @property
+    def sum_count(self) -> int: ...
+    @property
+    def next_round_number(self) -> int | None: ...
+    def record_start(self, round_number: int) -> None: ...
+    def record_round(self, client: Client, round_number: int, timeout: float) -> TrainingStep: ...
+    def record_simulated_round(
+        self, round_number: int, sum: NDArray[np.int64], member_count: int
+    ) -> TrainingStep: ...
 
 @final
 class LocalCluster:

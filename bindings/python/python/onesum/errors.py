@@ -152,5 +152,9 @@ class RoundAbortedError(OnesumError):
         self.reason = reason
 
 
+class LineageError(OnesumError):
+    """A trainer's `state_directory` has another lineage, an altered one, or a second trainer."""
+
+
 class ClusterError(OnesumError):
     """A local cluster cannot be started or controlled."""

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use onesum_crypto::testing::{Fault, prepare_upload, start_attempt};
-use onesum_crypto::{CommitmentTable, BodyGenerator, CommittedUpdate, SeedError, UploadAttempt};
+use onesum_crypto::{BodyGenerator, CommitmentTable, CommittedUpdate, SeedError, UploadAttempt};
 
 use super::{Fixture, derive_seed};
 use crate::submission::{prepare_with, write_prefix};
@@ -55,13 +55,22 @@ pub fn prepare_faulty_submission(
 
 /// Prepares the upload of a hostile device, which scales `update` to `factor` times its bound, as far as the
 /// task's `value_bits` allows, and forges its proof.
-pub fn prepare_oversized_submission(round: &Round, device: &Device, update: &[i32], factor: u32) -> Submission {
+pub fn prepare_oversized_submission(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    factor: u32,
+) -> Submission {
     let table = CommitmentTable::get_shared(round.task().layout());
     let mut values = update[..round.task().layout().dimension()].to_vec();
     let committed = onesum_crypto::testing::commit_oversized_update(&table, &mut values, factor);
     let (mut body, fault) = (vec![0; round.upload_size()], Some(Fault::OversizedNorm));
     let entry = write_upload(round, device, &committed, &rand::random(), fault, &mut body);
-    Submission { entry, body, is_clipped: false }
+    Submission {
+        entry,
+        body,
+        is_clipped: false,
+    }
 }
 
 fn prepare_with_fault(

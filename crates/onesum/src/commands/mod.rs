@@ -41,6 +41,7 @@ pub mod suspects;
 mod tensor_arguments;
 pub mod up;
 pub mod verify;
+pub mod verify_model;
 
 /// The exit code for invalid arguments, as clap also uses it.
 pub const EXIT_USAGE: u8 = 2;

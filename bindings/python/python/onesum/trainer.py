@@ -1,0 +1,123 @@
+"""The trainer's loop. The arithmetic and the archive are in the crate `onesum-training`."""
+
+import logging
+import os
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+
+from numpy.typing import ArrayLike
+
+from onesum._native import (
+    Client,
+    Lineage,
+    ModelFile,
+    Optimizer,
+    Schema,
+    TrainingStep,
+    draw_outage_pause,
+)
+from onesum.errors import (
+    ModelConflictError,
+    RoundClosedError,
+    UnavailableError,
+    WaitTimeoutError,
+)
+from onesum.simulation import Simulation
+
+_LOGGER = logging.getLogger(__name__)
+
+_MAX_LEAD_ROUND_COUNT = 64
+
+# A restore can drop an assignment, so the trainer reads the schedule again at this interval.
+_SCHEDULE_INTERVAL_SECONDS = 30.0
+
+
+class Trainer:
+    """Publishes models, applies each round's verified mean, and records the model's lineage.
+
+    It may be killed at any time. A trainer on the same `state_directory` continues the lineage,
+    ignores `initial_model`, and keeps the recorded `optimizer` and `settings` unless it gets others.
+    The mean of round N is first in the model of round N + `lead_round_count`.
+    """
+
+    def __init__(
+        self,
+        client: Client | Simulation,
+        schema: Schema,
+        *,
+        state_directory: str | os.PathLike[str],
+        initial_model: Mapping[str, ArrayLike] | ModelFile | None = None,
+        optimizer: Optimizer | None = None,
+        settings: str | None = None,
+        lead_round_count: int = 3,
+    ) -> None:
+        if not 1 <= lead_round_count <= _MAX_LEAD_ROUND_COUNT:
+            raise ValueError(
+                f"lead_round_count is {lead_round_count}; expected 1 to {_MAX_LEAD_ROUND_COUNT}"
+            )
+        if isinstance(initial_model, Mapping):
+            initial_model = ModelFile(initial_model)
+        trust = None
+        if isinstance(client, Simulation):
+            client._check_schema(schema.digest)
+        else:
+            trust = client.trust
+        self._client, self._lead_round_count = client, lead_round_count
+        self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
+
+    @property
+    def model(self) -> ModelFile:
+        """The latest model. `onesum verify-model` takes its `to_bytes()`."""
+        return self._lineage.model
+
+    @property
+    def sum_count(self) -> int:
+        """The number of sums in the model, including those from before a restart."""
+        return self._lineage.sum_count
+
+    def run(self, sum_count: int) -> ModelFile:
+        """Trains until the model has `sum_count` sums, and returns it."""
+        for step in self.iterate_steps(sum_count):
+            _LOGGER.info("%r", step)
+        return self.model
+
+    def iterate_steps(self, sum_count: int | None = None) -> Iterator[TrainingStep]:
+        """Yields each round once it is recorded, until the model has `sum_count` sums.
+
+        It waits through an outage of any length, and logs each failure.
+        """
+        while sum_count is None or self.sum_count < sum_count:
+            round_count = self._lead_round_count
+            if sum_count is not None:
+                round_count = min(round_count, sum_count - self.sum_count)
+            try:
+                step = self._record_round(round_count)
+            except WaitTimeoutError:
+                continue
+            except UnavailableError as error:
+                _LOGGER.warning("onesum.Trainer will retry: %s", error)
+                time.sleep(draw_outage_pause())
+                continue
+            if step.skip_reason is not None:
+                message = "onesum.Trainer skips round %d: %s"
+                _LOGGER.warning(message, step.round_number, step.skip_reason)
+            yield step
+
+    def _record_round(self, round_count: int) -> TrainingStep:
+        """Gives the model to each of the next `round_count` rounds that has none, and awaits the first."""
+        client, number = self._client, self._lineage.next_round_number
+        if isinstance(client, Simulation):
+            client._skip_to_round(number or 1)
+        schedule = client.fetch_schedule()
+        if number is None:
+            number = max(schedule.open_round_number, max(schedule.model_digests, default=0) + 1)
+            self._lineage.record_start(number)
+        for coming_number in range(max(number, schedule.open_round_number), number + round_count):
+            if coming_number not in schedule.model_digests:
+                # The schedule may be out of date. The round's outcome names its model.
+                with suppress(ModelConflictError, RoundClosedError):
+                    client.publish_model(coming_number, self.model)
+        if isinstance(client, Simulation):
+            return self._lineage.record_simulated_round(number, *client._finish_round())
+        return self._lineage.record_round(client, number, _SCHEDULE_INTERVAL_SECONDS)

@@ -1,0 +1,298 @@
+//! The state of `onesum.Trainer`, whose loop is in `python/onesum/trainer.py`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use numpy::PyReadonlyArray1;
+use onesum_client::Wait;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_tensors::WeightedMean;
+use onesum_training::Training;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use crate::client::Client;
+use crate::errors::IntoPyResult;
+use crate::results::{GAP_REASON, format_abort_reason, separate_gap};
+use crate::runtime::{block_on, block_on_with_timeout};
+use crate::schema::Schema;
+use crate::training::ModelFile;
+use crate::trust::Trust;
+
+/// How a round's mean change moves the model.
+#[pyclass(frozen, subclass, module = "onesum")]
+pub(crate) struct Optimizer(onesum_training::Optimizer);
+
+#[pymethods]
+impl Optimizer {
+    fn __repr__(&self) -> String {
+        format!("onesum.{}", self.0)
+    }
+}
+
+impl Optimizer {
+    fn create(optimizer: onesum_training::Optimizer) -> PyResult<PyClassInitializer<Self>> {
+        optimizer.check_ranges().into_py_result()?;
+        Ok(Self(optimizer).into())
+    }
+}
+
+/// Federated averaging: adds the mean change, with optional momentum.
+#[pyclass(frozen, extends = Optimizer, module = "onesum")]
+pub(crate) struct FedAvg;
+
+#[pymethods]
+impl FedAvg {
+    #[new]
+    #[pyo3(signature = (learning_rate = 1.0, *, momentum = 0.0))]
+    fn new(learning_rate: f64, momentum: f64) -> PyResult<PyClassInitializer<Self>> {
+        let optimizer = onesum_training::Optimizer::FedAvg {
+            learning_rate,
+            momentum,
+        };
+        Ok(Optimizer::create(optimizer)?.add_subclass(Self))
+    }
+}
+
+/// Adam with bias correction. With a `beta1` of 0 it is RMSProp.
+#[pyclass(frozen, extends = Optimizer, module = "onesum")]
+pub(crate) struct FedAdam;
+
+#[pymethods]
+impl FedAdam {
+    #[new]
+    #[pyo3(signature = (learning_rate, *, beta1 = 0.9, beta2 = 0.99, epsilon = 1e-7))]
+    fn new(
+        learning_rate: f64,
+        beta1: f64,
+        beta2: f64,
+        epsilon: f64,
+    ) -> PyResult<PyClassInitializer<Self>> {
+        let optimizer = onesum_training::Optimizer::FedAdam {
+            learning_rate,
+            beta1,
+            beta2,
+            epsilon,
+        };
+        Ok(Optimizer::create(optimizer)?.add_subclass(Self))
+    }
+}
+
+/// A round that a trainer has recorded. Its sum was applied unless it has one of the two reasons.
+#[pyclass(frozen, get_all, module = "onesum")]
+#[derive(Debug, Default)]
+pub(crate) struct TrainingStep {
+    /// The round, or the first of a recovery's gap.
+    round_number: u64,
+    /// The number of members, or 0 if the outcome is lost.
+    member_count: u32,
+    /// Why the round has no sum.
+    abort_reason: Option<&'static str>,
+    /// Why the trainer could not apply the round's sum.
+    skip_reason: Option<String>,
+    /// The sum of the members' weights. With noise, it is an estimate.
+    total_weight: u64,
+    /// The weighted mean of each metric.
+    metrics: BTreeMap<String, f64>,
+}
+
+#[pymethods]
+impl TrainingStep {
+    fn __repr__(&self) -> String {
+        let Self {
+            round_number,
+            member_count,
+            metrics,
+            ..
+        } = self;
+        let reason = self
+            .skip_reason
+            .as_ref()
+            .map(|_| "skipped")
+            .or(self.abort_reason);
+        let summary = reason.map_or_else(|| format!("metrics={metrics:?}"), String::from);
+        format!(
+            "<onesum.TrainingStep round_number={round_number} member_count={member_count} {summary}>"
+        )
+    }
+}
+
+impl TrainingStep {
+    fn add_mean(&mut self, mean: Option<WeightedMean>) {
+        if let Some(mean) = mean {
+            (self.total_weight, self.metrics) = (mean.total_weight, mean.metrics);
+        }
+    }
+}
+
+/// A model in training, with its archive. The mutex is locked only without the GIL.
+#[pyclass(frozen, module = "onesum._native")]
+pub(crate) struct Lineage(Mutex<Training>);
+
+#[pymethods]
+impl Lineage {
+    /// A simulation has no `trust`. `None` keeps the recorded `optimizer` or `settings`.
+    #[new]
+    fn new(
+        py: Python<'_>,
+        directory: PathBuf,
+        schema: &Schema,
+        trust: Option<&Trust>,
+        initial_model: Option<&ModelFile>,
+        optimizer: Option<&Optimizer>,
+        settings: Option<&str>,
+    ) -> PyResult<Self> {
+        let (trust, initial_model) = (
+            trust.map(|trust| &*trust.0),
+            initial_model.map(|model| &model.0),
+        );
+        let open = || {
+            let mut training = Training::open(&directory, &schema.0, trust, initial_model)?;
+            let optimizer = optimizer.map_or(training.optimizer(), |optimizer| optimizer.0);
+            let settings = settings
+                .or(training.model().settings())
+                .unwrap_or_default()
+                .to_owned();
+            training
+                .record_configuration(optimizer, &settings)
+                .map(|()| Self(training.into()))
+        };
+        py.detach(open).into_py_result()
+    }
+
+    #[getter]
+    fn model(&self, py: Python<'_>) -> ModelFile {
+        ModelFile(py.detach(|| self.0.lock().model().clone()))
+    }
+
+    #[getter]
+    fn sum_count(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.0.lock().sum_count())
+    }
+
+    #[getter]
+    fn next_round_number(&self, py: Python<'_>) -> Option<u64> {
+        py.detach(|| Some(self.0.lock().next_round()?.0))
+    }
+
+    fn record_start(&self, py: Python<'_>, round_number: u64) -> PyResult<()> {
+        py.detach(|| self.0.lock().record_start(RoundNumber(round_number)))
+            .into_py_result()
+    }
+
+    /// Fetches, verifies and records the round. `timeout` limits only the wait for its outcome.
+    fn record_round(
+        &self,
+        py: Python<'_>,
+        client: &Client,
+        round_number: u64,
+        timeout: f64,
+    ) -> PyResult<TrainingStep> {
+        let (client, round) = (client.get_inner(py)?, RoundNumber(round_number));
+        let mut step = TrainingStep {
+            round_number,
+            ..TrainingStep::default()
+        };
+        let fetch = separate_loss(separate_gap(client.fetch_outcome(round, Wait::UntilFinal)));
+        let outcome = match block_on_with_timeout(py, Some(timeout), fetch)? {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(gap)) => {
+                py.detach(|| self.0.lock().record_gap(&client.get_latest_trust(), gap))
+                    .into_py_result()?;
+                return Ok(TrainingStep {
+                    abort_reason: Some(GAP_REASON),
+                    ..step
+                });
+            }
+            Err(reason) => return self.record_skip(py, step, reason),
+        };
+        let (statement, mut sum) = (outcome.outcome(), None);
+        step.member_count = statement.members.count;
+        step.abort_reason = statement.verdict.abort_reason().map(format_abort_reason);
+        if step.abort_reason.is_none() {
+            if !py.detach(|| self.0.lock().has_model(statement.model_digest)) {
+                let reason = format!(
+                    "it was trained on model {} of another trainer",
+                    statement.model_digest
+                );
+                return self.record_skip(py, step, reason);
+            }
+            match block_on(py, separate_loss(client.download_sum(&outcome)))? {
+                Ok(bytes) => sum = Some(bytes),
+                Err(reason) => return self.record_skip(py, step, reason),
+            }
+        }
+        let record =
+            || (self.0.lock()).record_outcome(&client.get_latest_trust(), &outcome, sum.as_deref());
+        step.add_mean(py.detach(record).into_py_result()?);
+        Ok(step)
+    }
+
+    /// Records a round of a simulation, which is aborted without members.
+    fn record_simulated_round(
+        &self,
+        py: Python<'_>,
+        round_number: u64,
+        sum: PyReadonlyArray1<'_, i64>,
+        member_count: u32,
+    ) -> PyResult<TrainingStep> {
+        let mut step = TrainingStep {
+            round_number,
+            member_count,
+            ..TrainingStep::default()
+        };
+        if member_count == 0 {
+            let reason = format_abort_reason(AbortReason::TooFewMembers);
+            step = self.record_skip(py, step, reason.into())?;
+            return Ok(TrainingStep {
+                abort_reason: Some(reason),
+                skip_reason: None,
+                ..step
+            });
+        }
+        let (round, sum) = (RoundNumber(round_number), sum.as_slice()?);
+        step.add_mean(
+            py.detach(|| self.0.lock().record_simulated_sum(round, sum, member_count))
+                .into_py_result()?,
+        );
+        Ok(step)
+    }
+}
+
+impl Lineage {
+    fn record_skip(
+        &self,
+        py: Python<'_>,
+        step: TrainingStep,
+        reason: String,
+    ) -> PyResult<TrainingStep> {
+        py.detach(|| {
+            self.0
+                .lock()
+                .record_skip(RoundNumber(step.round_number), reason.clone())
+        })
+        .into_py_result()?;
+        Ok(TrainingStep {
+            skip_reason: Some(reason),
+            ..step
+        })
+    }
+}
+
+/// Separates the message of a file that the service no longer has from the errors of `fetch`.
+async fn separate_loss<T>(
+    fetch: impl Future<Output = Result<T, onesum_client::ClientError>>,
+) -> Result<Result<T, String>, onesum_client::ClientError> {
+    match fetch.await {
+        Err(error)
+            if matches!(
+                error.code(),
+                Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
+            ) =>
+        {
+            Ok(Err(error.to_string()))
+        }
+        result => result.map(Ok),
+    }
+}

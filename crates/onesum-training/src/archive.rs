@@ -1,0 +1,155 @@
+//! The files of a lineage. Each is replaced atomically, and `lineage.json` names only files that are durable.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use onesum_client::{FileError, read_file, read_text_file, write_file_atomically};
+use onesum_protocol::{Document, EpochChain, ModelDigest, RoundNumber, Trust};
+use onesum_tensors::{ModelFile, Schema};
+use serde::{Deserialize, Serialize};
+
+use crate::{LineageError, Optimizer};
+
+pub(crate) const MANIFEST_FILE: &str = "lineage.json";
+pub(crate) const SCHEMA_FILE: &str = "schema.json";
+pub(crate) const TRUST_FILE: &str = "trust.toml";
+pub(crate) const CHAIN_FILE: &str = "epochs.bin";
+pub(crate) const INITIAL_MODEL_FILE: &str = "initial.safetensors";
+pub(crate) const CHECKPOINT_FILE: &str = "checkpoint.bin";
+pub(crate) const ROUNDS_DIRECTORY: &str = "rounds";
+
+const VERSION: u32 = 1;
+
+/// Above the largest model, sum and checkpoint, and a manifest of a million rounds.
+const MAX_FILE_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Manifest {
+    version: u32,
+    pub(crate) is_simulated: bool,
+    pub(crate) steps: Vec<Step>,
+}
+
+/// An event, with the digests of the model before it and after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Step {
+    #[serde(flatten)]
+    pub(crate) event: Event,
+    pub(crate) parent_digest: ModelDigest,
+    pub(crate) model_digest: ModelDigest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub(crate) enum Event {
+    Configuration {
+        optimizer: Optimizer,
+        settings: String,
+    },
+    Start {
+        round: RoundNumber,
+    },
+    Sum {
+        round: RoundNumber,
+    },
+    Abort {
+        round: RoundNumber,
+    },
+    Gap {
+        round: RoundNumber,
+        next_round: RoundNumber,
+    },
+    Skip {
+        round: RoundNumber,
+        reason: String,
+    },
+    SimulatedSum {
+        round: RoundNumber,
+        member_count: u32,
+    },
+}
+
+impl Manifest {
+    pub(crate) fn new(is_simulated: bool) -> Self {
+        Self {
+            version: VERSION,
+            is_simulated,
+            steps: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Archive(pub(crate) PathBuf);
+
+impl Archive {
+    pub(crate) fn resolve(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub(crate) fn read_bytes(&self, name: &str) -> Result<Vec<u8>, FileError> {
+        read_file(&self.resolve(name), MAX_FILE_BYTES)
+    }
+
+    pub(crate) fn write_bytes(&self, name: &str, contents: &[u8]) -> Result<(), FileError> {
+        write_file_atomically(&self.resolve(name), contents)
+    }
+
+    pub(crate) fn read_manifest(&self) -> Result<Manifest, FileError> {
+        #[derive(Deserialize)]
+        struct Header {
+            version: u32,
+        }
+
+        self.parse_text(MANIFEST_FILE, |text| match serde_json::from_str(text)? {
+            Header { version: VERSION } => serde_json::from_str(text),
+            Header { version } => Err(serde::de::Error::custom(format!(
+                "it has format version {version}, which this release cannot read"
+            ))),
+        })
+    }
+
+    pub(crate) fn write_manifest(&self, manifest: &Manifest) -> Result<(), FileError> {
+        let text =
+            serde_json::to_string_pretty(manifest).expect("every field has a JSON representation");
+        self.write_bytes(MANIFEST_FILE, (text + "\n").as_bytes())
+    }
+
+    pub(crate) fn read_schema(&self) -> Result<Schema, FileError> {
+        self.parse_text(SCHEMA_FILE, Schema::from_json)
+    }
+
+    pub(crate) fn read_initial_model(&self) -> Result<ModelFile, LineageError> {
+        Ok(ModelFile::from_bytes(self.read_bytes(INITIAL_MODEL_FILE)?)?)
+    }
+
+    /// Returns `trust` at the archive's chain.
+    pub(crate) fn read_chain(&self, trust: &Trust) -> Result<Trust, LineageError> {
+        let chain = EpochChain::from_bytes(&self.read_bytes(CHAIN_FILE)?)
+            .map_err(|error| self.reject_file(CHAIN_FILE, error))?;
+        trust.with_epochs(&chain).map_err(LineageError::Chain)
+    }
+
+    pub(crate) fn reject_file(&self, name: &str, reason: impl Display) -> FileError {
+        let cause = io::Error::new(io::ErrorKind::InvalidData, reason.to_string());
+        FileError::new("read", &self.resolve(name), cause)
+    }
+
+    fn parse_text<T, E: Display>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(&str) -> Result<T, E>,
+    ) -> Result<T, FileError> {
+        parse(&read_text_file(&self.resolve(name), MAX_FILE_BYTES)?)
+            .map_err(|error| self.reject_file(name, error))
+    }
+}
+
+pub(crate) fn build_outcome_name(round: RoundNumber) -> String {
+    format!("{ROUNDS_DIRECTORY}/{round}.outcome")
+}
+
+pub(crate) fn build_sum_name(round: RoundNumber) -> String {
+    format!("{ROUNDS_DIRECTORY}/{round}.sum")
+}

@@ -1,0 +1,18 @@
+//! A model's lineage: the steps from an initial model, through each round's certified sum, to a trained one.
+//! `docs/training.md` is the guide, and `spec/lineage.md` defines the archive and the arithmetic.
+//!
+//! A trainer records steps with [`Training`], and an auditor replays them with [`verify_model`]. Both run the
+//! same code on the archive's files. The crate does no network I/O.
+
+mod archive;
+mod error;
+mod optimizer;
+mod replay;
+mod training;
+mod verification;
+mod weights;
+
+pub use error::LineageError;
+pub use optimizer::Optimizer;
+pub use training::Training;
+pub use verification::{ModelReport, OptimizerUse, VerifyOptions, verify_model};

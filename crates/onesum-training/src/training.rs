@@ -1,0 +1,259 @@
+//! The trainer's side: records each step before its model can be published.
+//!
+//! The order of writes is a round's files, the manifest, the checkpoint. The checkpoint only saves a replay,
+//! so the process may be killed at any time.
+
+use std::fs;
+use std::path::Path;
+
+use onesum_client::{FileError, Gap, lock_file};
+use onesum_protocol::{
+    Document, EpochError, ModelDigest, RoundNumber, Trust, UrlKey, VerifiedOutcome,
+};
+use onesum_tensors::{ModelFile, Schema, WeightedMean};
+
+use crate::archive::{
+    Archive, CHAIN_FILE, CHECKPOINT_FILE, Event, INITIAL_MODEL_FILE, MANIFEST_FILE, Manifest,
+    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TRUST_FILE, build_outcome_name, build_sum_name,
+};
+use crate::replay::Replay;
+use crate::weights::Weights;
+use crate::{LineageError, Optimizer};
+
+/// A model in training, with its archive. Each change is durable when its call returns. Calls block.
+pub struct Training {
+    replay: Replay,
+    manifest: Manifest,
+}
+
+impl Training {
+    /// Opens the archive in `directory`, or starts one with `initial_model`, which an existing archive ignores.
+    /// A simulation has no `trust`.
+    pub fn open(
+        directory: &Path,
+        schema: &Schema,
+        trust: Option<&Trust>,
+        initial_model: Option<&ModelFile>,
+    ) -> Result<Self, LineageError> {
+        schema.check_decoding()?;
+        if let Some(trust) = trust {
+            schema.check_encoding(&trust.task)?;
+        }
+        let archive = Archive(
+            std::path::absolute(directory)
+                .map_err(|cause| FileError::new("read", directory, cause))?,
+        );
+        onesum_fs::create_durable_directory(&archive.0)
+            .map_err(|cause| FileError::new("create", directory, cause))?;
+        let _lock = lock_file(&archive.0)?;
+        if !archive.resolve(MANIFEST_FILE).exists() {
+            let model =
+                initial_model.ok_or_else(|| LineageError::NoInitialModel(directory.into()))?;
+            create_archive(&archive, schema, trust, model)?;
+        }
+        let manifest = archive.read_manifest()?;
+        let is_same_task = match trust {
+            Some(trust) if !manifest.is_simulated => {
+                onesum_client::read_trust_file(archive.resolve(TRUST_FILE))?
+                    .task
+                    .id()
+                    == trust.task.id()
+            }
+            _ => manifest.is_simulated == trust.is_none(),
+        };
+        if !is_same_task || archive.read_schema()?.digest() != schema.digest() {
+            return Err(LineageError::OtherTask(directory.into()));
+        }
+        let checkpoint = archive.read_bytes(CHECKPOINT_FILE).unwrap_or_default();
+        let mut replay = Replay::new(archive, schema.clone(), trust)?;
+        replay.restore_checkpoint(&checkpoint, &manifest.steps);
+        for step in &manifest.steps[replay.state.step_count..] {
+            replay.repeat_step(step)?;
+        }
+        Ok(Self { replay, manifest })
+    }
+
+    /// The latest model, with its settings.
+    pub fn model(&self) -> &ModelFile {
+        &self.replay.model
+    }
+
+    /// The optimizer of the next sum.
+    pub fn optimizer(&self) -> Optimizer {
+        self.replay.state.optimizer
+    }
+
+    /// The number of sums that were applied.
+    pub fn sum_count(&self) -> u64 {
+        self.replay.state.sum_count
+    }
+
+    /// The round to record next, or `None` before [`Self::record_start`].
+    pub fn next_round(&self) -> Option<RoundNumber> {
+        self.replay.state.next_round
+    }
+
+    /// Whether `digest` is that of a model of this lineage.
+    pub fn has_model(&self, digest: ModelDigest) -> bool {
+        self.replay.has_model(digest)
+    }
+
+    /// Sets the optimizer of later sums and the settings of later models. Another kind of optimizer starts
+    /// without moments.
+    pub fn record_configuration(
+        &mut self,
+        optimizer: Optimizer,
+        settings: &str,
+    ) -> Result<(), LineageError> {
+        if (optimizer, settings) == (self.optimizer(), &self.replay.state.settings) {
+            return Ok(());
+        }
+        let settings = settings.into();
+        self.record_event(
+            Event::Configuration {
+                optimizer,
+                settings,
+            },
+            &[],
+            None,
+        )
+        .map(drop)
+    }
+
+    /// Names the first round that is trained on this lineage.
+    pub fn record_start(&mut self, round: RoundNumber) -> Result<(), LineageError> {
+        self.record_event(Event::Start { round }, &[], None)
+            .map(drop)
+    }
+
+    /// Records the next round, and applies and returns its mean. `trust` has the outcome's link, and `sum` is the
+    /// result file of a published round. It gets the full check.
+    pub fn record_outcome(
+        &mut self,
+        trust: &Trust,
+        outcome: &VerifiedOutcome,
+        sum: Option<&[u8]>,
+    ) -> Result<Option<WeightedMean>, LineageError> {
+        let (round, certificate) = (outcome.outcome().round(), outcome.certificate().to_bytes());
+        let mut files = vec![(build_outcome_name(round), &certificate[..])];
+        files.extend(sum.map(|sum| (build_sum_name(round), sum)));
+        let event = sum.map_or(Event::Abort { round }, |_| Event::Sum { round });
+        self.record_event(event, &files, Some(trust))
+    }
+
+    /// Records the rounds of `gap`, which the chain of `trust` has.
+    pub fn record_gap(&mut self, trust: &Trust, gap: Gap) -> Result<(), LineageError> {
+        let Gap {
+            round, next_round, ..
+        } = gap;
+        self.record_event(Event::Gap { round, next_round }, &[], Some(trust))
+            .map(drop)
+    }
+
+    /// Goes on without the next round, `round`. A verifier reports `reason`, and by default refuses every later model.
+    pub fn record_skip(&mut self, round: RoundNumber, reason: String) -> Result<(), LineageError> {
+        self.record_event(Event::Skip { round, reason }, &[], None)
+            .map(drop)
+    }
+
+    /// Like [`Self::record_outcome`], in a simulation.
+    pub fn record_simulated_sum(
+        &mut self,
+        round: RoundNumber,
+        sum: &[i64],
+        member_count: u32,
+    ) -> Result<Option<WeightedMean>, LineageError> {
+        let bytes = Vec::from_iter(sum.iter().map(|value| value.to_le_bytes()));
+        let files = [(build_sum_name(round), bytes.as_flattened())];
+        self.record_event(
+            Event::SimulatedSum {
+                round,
+                member_count,
+            },
+            &files,
+            None,
+        )
+    }
+
+    fn record_event(
+        &mut self,
+        event: Event,
+        files: &[(String, &[u8])],
+        trust: Option<&Trust>,
+    ) -> Result<Option<WeightedMean>, LineageError> {
+        let _lock = lock_file(&self.replay.archive.0)?;
+        if self.replay.archive.read_manifest()? != self.manifest {
+            return Err(LineageError::Changed(self.replay.archive.0.clone()));
+        }
+        if let Some(trust) = trust {
+            self.record_chain(trust)?;
+        }
+        for (name, contents) in files {
+            self.replay.archive.write_bytes(name, contents)?;
+        }
+        let parent_digest = self.model().digest();
+        let mean = self.replay.apply_event(&event)?;
+        let model_digest = self.model().digest();
+        self.manifest.steps.push(Step {
+            event,
+            parent_digest,
+            model_digest,
+        });
+        self.replay.archive.write_manifest(&self.manifest)?;
+        (self.replay.archive).write_bytes(CHECKPOINT_FILE, &self.replay.encode_checkpoint())?;
+        Ok(mean)
+    }
+
+    fn record_chain(&mut self, offered: &Trust) -> Result<(), LineageError> {
+        let (known, chain) = (
+            self.replay.trust.as_ref().ok_or(LineageError::Simulated)?,
+            offered.task.to_chain(),
+        );
+        if known.task.to_chain() == chain {
+            return Ok(());
+        }
+        match known.advance_to(&chain) {
+            Ok(trust) => {
+                self.replay
+                    .archive
+                    .write_bytes(CHAIN_FILE, &chain.to_bytes())?;
+                self.replay.trust = Some(trust);
+                Ok(())
+            }
+            Err(EpochError::Outdated { .. }) => Ok(()),
+            Err(error) => Err(LineageError::Chain(error)),
+        }
+    }
+}
+
+/// The directory of rounds comes first, so that it marks the other files as those of an interrupted start.
+fn create_archive(
+    archive: &Archive,
+    schema: &Schema,
+    trust: Option<&Trust>,
+    model: &ModelFile,
+) -> Result<(), LineageError> {
+    let model =
+        ModelFile::from_tensors(model.parse_tensors()?, model.settings().unwrap_or_default())?;
+    Weights::from_model(schema, &model)?;
+    let is_empty =
+        |path: &Path| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
+    let rounds = archive.resolve(ROUNDS_DIRECTORY);
+    if !is_empty(&archive.0) && !is_empty(&rounds) {
+        return Err(LineageError::Occupied(archive.0.clone()));
+    }
+    onesum_fs::create_durable_directory(&rounds)
+        .map_err(|cause| FileError::new("create", &rounds, cause))?;
+    archive.write_bytes(SCHEMA_FILE, schema.to_json().as_bytes())?;
+    archive.write_bytes(INITIAL_MODEL_FILE, model.as_bytes())?;
+    if let Some(trust) = trust {
+        // An auditor of the archive gets no access to the service.
+        let offline = Trust {
+            url_key: trust.url_key.map(|_| UrlKey([0; 16])),
+            ..trust.clone()
+        };
+        archive.write_bytes(TRUST_FILE, offline.to_toml().as_bytes())?;
+        archive.write_bytes(CHAIN_FILE, &trust.task.to_chain().to_bytes())?;
+    }
+    Ok(archive.write_manifest(&Manifest::new(trust.is_none()))?)
+}

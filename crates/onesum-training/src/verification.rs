@@ -1,0 +1,199 @@
+//! The auditor's side: replays an archive until it gives a model's tensors. It never reads the checkpoint.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use onesum_client::read_trust_file;
+use onesum_protocol::{Digest, ModelDigest, RoundNumber, Trust};
+use onesum_tensors::RawTensor;
+use serde::Serialize;
+
+use crate::archive::{Archive, Event, TRUST_FILE};
+use crate::replay::Replay;
+use crate::{LineageError, Optimizer};
+
+/// What [`verify_model`] accepts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VerifyOptions<'a> {
+    /// The task's trust file. The default is the archive's copy, so compare [`ModelReport::task_id`] then.
+    pub trust: Option<&'a Trust>,
+    /// Whether a round that the trainer has recorded as skipped is reported instead of refused.
+    pub accepts_skipped_rounds: bool,
+}
+
+/// How a model follows from certified sums.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[non_exhaustive]
+pub struct ModelReport {
+    /// The task whose replicas certified the sums.
+    pub task_id: Digest,
+    /// The model that the lineage starts from. Nothing shows where it came from.
+    pub initial_model_digest: ModelDigest,
+    /// The digest of the model with the lineage's settings.
+    pub model_digest: ModelDigest,
+    /// The number of sums that were applied.
+    pub sum_count: u64,
+    /// Each run of sums under one optimizer, in order.
+    pub optimizers: Vec<OptimizerUse>,
+    /// The number of rounds whose abort is certified.
+    pub aborted_count: u64,
+    /// The first round of each gap of a recovery.
+    pub gap_rounds: Vec<RoundNumber>,
+    /// The rounds that the trainer has left out.
+    pub skipped_rounds: Vec<RoundNumber>,
+}
+
+/// An optimizer, and the first and the last round whose sum it applied.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[allow(missing_docs, reason = "the type documents its fields")]
+pub struct OptimizerUse {
+    pub optimizer: Optimizer,
+    pub first_round: RoundNumber,
+    pub last_round: RoundNumber,
+}
+
+/// Shows that `tensors` are a model of the lineage in `directory`: that it follows
+/// from the initial model by the certified sum of every round since the first, each trained on an earlier model
+/// of the lineage. Blocks on the CPU and the disk.
+pub fn verify_model(
+    tensors: &[RawTensor<'_>],
+    directory: &Path,
+    options: VerifyOptions<'_>,
+) -> Result<ModelReport, LineageError> {
+    let archive = Archive(directory.into());
+    let (manifest, schema) = (archive.read_manifest()?, archive.read_schema()?);
+    if manifest.is_simulated {
+        return Err(LineageError::Simulated);
+    }
+    let trust = match options.trust {
+        Some(trust) => trust.clone(),
+        None => read_trust_file(archive.resolve(TRUST_FILE))?,
+    };
+    let mut replay = Replay::new(archive, schema, Some(&trust))?;
+    let mut report = ModelReport {
+        task_id: trust.task.id().0,
+        initial_model_digest: replay.model.digest(),
+        model_digest: replay.model.digest(),
+        sum_count: 0,
+        optimizers: Vec::new(),
+        aborted_count: 0,
+        gap_rounds: Vec::new(),
+        skipped_rounds: Vec::new(),
+    };
+    let (mut steps, mut nearest) = (manifest.steps.iter(), None::<Difference>);
+    while let Some(difference) = compare_tensors(tensors, &replay)? {
+        let closer = nearest
+            .take()
+            .filter(|earlier| earlier.differing_count < difference.differing_count);
+        let closest = nearest.insert(closer.unwrap_or(difference));
+        let Some(step) = steps.next() else {
+            let Difference {
+                sum_count,
+                differing_count,
+                ref name,
+                index,
+            } = *closest;
+            return Err(LineageError::AlteredWeights {
+                sum_count,
+                differing_count,
+                name: name.clone(),
+                index,
+            });
+        };
+        replay.repeat_step(step)?;
+        report.add_event(
+            &step.event,
+            replay.state.optimizer,
+            options.accepts_skipped_rounds,
+        )?;
+    }
+    (report.model_digest, report.sum_count) = (replay.model.digest(), replay.state.sum_count);
+    Ok(report)
+}
+
+impl ModelReport {
+    fn add_event(
+        &mut self,
+        event: &Event,
+        optimizer: Optimizer,
+        accepts_skips: bool,
+    ) -> Result<(), LineageError> {
+        match *event {
+            Event::Sum { round } => match self.optimizers.last_mut() {
+                Some(last) if last.optimizer == optimizer => last.last_round = round,
+                _ => self.optimizers.push(OptimizerUse {
+                    optimizer,
+                    first_round: round,
+                    last_round: round,
+                }),
+            },
+            Event::Abort { .. } => self.aborted_count += 1,
+            Event::Gap { round, .. } => self.gap_rounds.push(round),
+            Event::Skip { round, .. } if accepts_skips => self.skipped_rounds.push(round),
+            Event::Skip { round, ref reason } => {
+                return Err(LineageError::SkippedSum {
+                    round,
+                    reason: format!("the trainer says {reason:?}"),
+                });
+            }
+            Event::Configuration { .. } | Event::Start { .. } | Event::SimulatedSum { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+/// How tensors differ from the model after `sum_count` sums. `name` and `index` locate the first value.
+struct Difference {
+    sum_count: u64,
+    differing_count: usize,
+    name: String,
+    index: usize,
+}
+
+/// Returns `None` if `tensors` have the bits of the replay's model.
+fn compare_tensors(
+    tensors: &[RawTensor<'_>],
+    replay: &Replay,
+) -> Result<Option<Difference>, LineageError> {
+    let expected = replay.model.parse_tensors()?;
+    let mut remaining: BTreeMap<_, _> =
+        (expected.iter().map(|tensor| (&tensor.name, tensor))).collect();
+    let mut difference = None;
+    for actual in tensors {
+        let describe = |tensor: &RawTensor<'_>| {
+            (
+                tensor.dtype.clone(),
+                tensor.shape.clone(),
+                tensor.elements.len(),
+            )
+        };
+        let expected = (remaining
+            .remove(&actual.name)
+            .filter(|expected| describe(expected) == describe(actual)))
+        .ok_or_else(|| LineageError::OtherTensor(actual.name.clone()))?;
+        if actual.elements == expected.elements {
+            continue;
+        }
+        let element_size = expected.elements.len() / expected.shape.iter().product::<usize>();
+        let pairs = actual
+            .elements
+            .chunks(element_size)
+            .zip(expected.elements.chunks(element_size));
+        for (index, _) in pairs
+            .enumerate()
+            .filter(|(_, (actual, expected))| actual != expected)
+        {
+            let start = || Difference {
+                sum_count: replay.state.sum_count,
+                differing_count: 0,
+                name: actual.name.clone(),
+                index,
+            };
+            difference.get_or_insert_with(start).differing_count += 1;
+        }
+    }
+    match remaining.into_keys().next() {
+        Some(name) => Err(LineageError::OtherTensor(name.clone())),
+        None => Ok(difference),
+    }
+}
