@@ -91,7 +91,9 @@ fn no_role_changes_metadata_through_a_readable_file() {
 
 #[test]
 fn aggregator_can_replace_a_store_directory() {
-    run_in_node_directory(&Workspace::with_deployment(""), Role::Aggregator, || {
+    let workspace = Workspace::with_deployment("");
+    fs::create_dir_all(workspace.resolve("task/storage/blobs-0")).unwrap();
+    run_in_node_directory(&workspace, Role::Aggregator, || {
         assert_eq!(confine_thread(Role::Aggregator), Confinement::Enforced);
         fs::remove_dir_all("../storage/blobs-0").unwrap();
         fs::create_dir("../storage/blobs-0").unwrap();
