@@ -1,0 +1,47 @@
+# Full-size batches under the enclave's cap
+
+## Problem
+
+A replica may use 64 MB of address space. The target is 52 MB, with full batches on every worker while two rounds accumulate and one releases.
+Four replicas must check 156 to 220 uploads of 2,000,000 values a second.
+
+## Method
+
+`cargo bench -p onesum-launcher --bench load` drives a real capped process, and reads its peak memory and CPU time from `/proc`.
+The machine was an AMD EPYC with AVX-512 IFMA, under a load average of 40 to 100. So the CPU times count, and the rates on its clock do not.
+
+## What each change saved
+
+| Design | Four seeds | Six seeds |
+|---|---|---|
+| Batches of 32, and 12 MB of requests in the process | 63.1 MB | Aborted at the cap |
+| Each upload freed once it is parsed, exact reservations, and a 1 MiB threshold for `mmap` | 59.3 MB | Not run |
+| Requests of 2 MiB (16 to 19 uploads), the feed on two threads, a hashed table of ids, and no cached twiddle factors | Not run | 49.2 MB |
+| The table of ids grows with the round | 42.5 MB | 47.0 MB |
+
+The smaller batches cost 1.6% more CPU. [The enclave's guide](../docs/enclave.md#time-and-memory) has the last row in full. `tests/memory.rs` of the launcher keeps the limit of 52 MB.
+
+## Workers
+
+An upload costs two verifiers (6.65 ms each), a seed checker (3.27 ms) and four feeds (0.40 ms each): 18 ms over four replicas. These rates follow from that, and were not measured on idle cores:
+
+| Workers | Uploads a second | With one replica down |
+|---|---|---|
+| 2 | 440 | 337 |
+| **3** | 660 | 505 |
+
+Three leave a factor of two over 220 with a replica down.
+
+## Locked memory
+
+| Host | Locked | Verifier | Seed checker | Feed |
+|---|---|---|---|---|
+| `CAP_IPC_LOCK`, or a limit of 64 MB | Everything | 6.5 ms | 3.8 ms | 0.6 ms |
+| The default 8 MiB, with swap | 6.1 MB | 18.0 ms | 7.9 ms | 2.8 ms |
+
+The second row has six seeds, like the first. It pays for page faults, so the process uses that mode only if the host has swap.
+
+## Larger models
+
+With six seeds, 8,000,000 values peaked at 51.6 MB and 16,000,000 at 54.3 MB, before the last change above. A job starts only if its estimated memory fits beside the running ones.
+At the limits of a task (2^25 values, 500,000 devices, six seeds) each role ran alone. All roles at once reached the cap, and the process aborted.
