@@ -111,7 +111,7 @@ async fn stored_repairs_are_reused_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn substituted_or_damaged_repair_is_not_summed_and_is_replaced() {
+async fn misplaced_or_damaged_repair_is_replaced() {
     let (enclave, quorum, round) = start_round().await;
     let cohort = Cohort::new(&enclave, &round, 0..1_000);
     replace_disks(&enclave, &quorum, &[0], &cohort).await;
@@ -131,6 +131,34 @@ async fn substituted_or_damaged_repair_is_not_summed_and_is_replaced() {
     assert!(
         (cohort.source.repairs.lock().iter()).all(|(id, value)| value.len() == stored[id].len())
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_with_other_seeds_of_the_same_devices_is_never_summed() {
+    let (enclave, quorum, round) = start_round().await;
+    // Each set of round keys gives the devices other seeds, and the aggregator knows the second ones.
+    let [cohort, known] = [None, Some(1)].map(|foreign_index| {
+        let mut keys = round.round_keys().to_vec();
+        keys[0] = None;
+        if let Some(index) = foreign_index {
+            keys[index] = enclave.fixture.derive_round(ROUND).round_keys()[index].clone();
+        }
+        Cohort::new(&enclave, &round.clone().with_round_keys(keys), 0..32)
+    });
+    known
+        .feed_until_idle(&connect_without(&enclave, &enclave.replicas, 1))
+        .await;
+    cohort.feed_until_idle(&quorum).await;
+    let substitute = known.source.repairs.lock().pop_first().unwrap().1;
+    (cohort.source.repairs.lock().values_mut()).for_each(|stored| *stored = substitute.clone());
+
+    enclave.replicas[0].restart();
+    (enclave.replicas[1..].iter()).for_each(|replica| replica.stop());
+    cohort.feed_until_idle(&enclave.connect()).await;
+    assert_eq!(list_counts(&enclave, 0..1), [0]);
+    (enclave.replicas[1..].iter()).for_each(|replica| replica.restart());
+    cohort.feed_until_idle(&enclave.connect()).await;
+    assert_eq!(list_counts(&enclave, 0..1), [32]);
 }
 
 #[tokio::test(start_paused = true)]
