@@ -8,7 +8,7 @@ use onesum_client::{
     prepare_upload,
 };
 use onesum_protocol::api::{ErrorCode, RefusedUpload};
-use onesum_protocol::testing::prepare_faulty_submission;
+use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{DeviceId, Digest, Hashable, ModelDigest, Receipt, Round, RoundNumber};
 use onesum_sim::discrepancy::{Discrepancy, check_refusal};
 use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord};
@@ -263,7 +263,14 @@ fn prepare_with_behavior(
     round: &Round,
     update: &[i32],
 ) -> PreparedUpload {
-    let Some(fault) = behavior.select_upload_fault(rand::random(), round.seed_count()) else {
+    let has_envelope = |fault: &Fault| match *fault {
+        Fault::WrongSeed { replica_index } | Fault::UnreadableEnvelope { replica_index } => {
+            round.round_keys()[replica_index].is_some()
+        }
+        _ => true,
+    };
+    let fault = behavior.select_upload_fault(rand::random(), round.seed_count());
+    let Some(fault) = fault.filter(has_envelope) else {
         return prepare_upload(device, round, update).expect("the update is valid and unused");
     };
     let submission =

@@ -32,6 +32,7 @@ struct Trace {
     hasher: blake3::Hasher,
     counters: Counters,
     violations: Vec<String>,
+    is_printed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,10 +85,9 @@ pub fn clear_counters() {
     TRACE.lock().counters.clear();
 }
 
-/// Returns every line.
-pub fn format_lines() -> String {
-    let trace = TRACE.lock();
-    trace.lines.iter().map(|(_, line)| line.as_str()).collect()
+/// Prints every later line at once, so that a seed which never ends shows its trace too.
+pub fn enable_printing() {
+    TRACE.lock().is_printed = true;
 }
 
 /// Returns the report of the finished simulation, without its CPU time.
@@ -115,6 +115,9 @@ fn append_line(level: Level, text: impl Display) {
     let (seconds, milliseconds) = (elapsed.as_secs(), elapsed.subsec_millis());
     let line = format!("{seconds:>4}.{milliseconds:03} {indent}{text}\n");
     trace.hasher.update(line.as_bytes());
+    if trace.is_printed {
+        print!("{line}");
+    }
     trace.lines.push((level, line));
 }
 

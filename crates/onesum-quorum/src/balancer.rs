@@ -24,6 +24,13 @@ const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(400);
 /// that a backlog does not make every upload late that becomes complete behind it.
 const MAX_SLOT_WAIT: Duration = Duration::from_millis(2_500);
 
+/// Slow replicas get smaller batches, whose replies take about this long. A batch occupies only a quorum,
+/// and none of its uploads has a verdict before the last.
+const TARGET_BATCH_LATENCY: Duration = Duration::from_millis(600);
+
+/// A batch costs a verifier as much as one more upload, so smaller ones would waste over a ninth of its time.
+const MIN_LIMITED_BATCH_SIZE: usize = 8;
+
 /// The cost of an upload to a verifier, if it is 1 to a replica that checks only seeds.
 const VERIFIER_COST: usize = 3;
 
@@ -49,6 +56,8 @@ struct BalancerState {
     active_limit: usize,
     /// A moving average of the verifiers' replies, with their round trips.
     verifier_latency: Duration,
+    /// The same for each upload, without the round trips.
+    upload_latency: Duration,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
     /// By replica index.
@@ -95,6 +104,7 @@ impl Balancer {
             state: Mutex::new(BalancerState {
                 active_limit: MAX_ACTIVE_BATCHES,
                 verifier_latency: Duration::ZERO,
+                upload_latency: Duration::ZERO,
                 batch_count: 0,
                 replicas: vec![ReplicaLoad::default(); replica_count],
             }),
@@ -127,15 +137,22 @@ impl Balancer {
         Guard(move || self.state.lock().replicas[index].cost -= cost)
     }
 
-    /// Takes the `latency` of a verifier's reply, which includes `round_trip`.
-    pub fn record_latency(&self, latency: Duration, round_trip: Duration) {
+    /// Takes the `latency` of a verifier's reply on `upload_count` uploads, which includes `round_trip`.
+    pub fn record_latency(&self, latency: Duration, round_trip: Duration, upload_count: usize) {
         let mut state = self.state.lock();
+        let upload_latency = latency.saturating_sub(round_trip) / upload_count as u32;
+        state.upload_latency = (3 * state.upload_latency + upload_latency) / 4;
         state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
         if latency > round_trip + MAX_UNQUEUED_LATENCY {
             state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);
         } else if latency <= round_trip + MAX_UNQUEUED_LATENCY / 2 {
             state.active_limit = (state.active_limit + 1).min(MAX_ACTIVE_BATCHES);
         }
+    }
+
+    pub fn get_batch_limit(&self) -> usize {
+        let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(self.state.lock().upload_latency);
+        (upload_count as usize).max(MIN_LIMITED_BATCH_SIZE)
     }
 
     pub fn get_verifier_latency(&self) -> Duration {

@@ -90,9 +90,11 @@ struct Certifier<'a> {
 }
 
 impl Quorum {
-    /// The most uploads that fit one [`Self::certify_batch`].
+    /// The most uploads for one [`Self::certify_batch`]: as many as fit a request, or fewer while the
+    /// replicas are slow.
     pub fn get_max_batch_size(&self) -> usize {
-        onesum_enclave::message::count_max_uploads(&self.get_trust().task)
+        let max_count = onesum_enclave::message::count_max_uploads(&self.0.trust.lock().task);
+        max_count.min(self.0.balancer.get_batch_limit())
     }
 
     /// Certifies those of `uploads` that are valid. They must be of distinct devices, and have passed
@@ -316,7 +318,11 @@ impl<'a> Certifier<'a> {
                 .request_vote(replica_index, round, uploads, request, repair.as_ref())
                 .await?;
             if is_verifier {
-                (quorum.0.balancer).record_latency(sent_at.elapsed(), quorum.estimate_round_trip());
+                (quorum.0.balancer).record_latency(
+                    sent_at.elapsed(),
+                    quorum.estimate_round_trip(),
+                    indexes.len(),
+                );
             }
             Ok((answer, repair))
         };

@@ -205,6 +205,8 @@ pub fn check_exchange(
             None => Ok(()),
         },
         (_, Some(Reply::Problem(InvalidUpload | WrongModel))) => Ok(()),
+        // It is no verdict. A phone that then gives up has a failed attempt.
+        (_, Some(Reply::Problem(ErrorCode::StaleRoundKeys))) => Ok(()),
         (Request::Upload(_), Some(Reply::Problem(code))) if !Problem::new(code, "").retry => {
             Err(Discrepancy::RejectedUpload(device_id, code))
         }

@@ -65,8 +65,9 @@ pub fn run_worker(seeds: Range<u64>, profile: Option<Profile>) -> Result<()> {
 
 /// Prints the trace and the result of `seed`. Returns whether it passed.
 pub fn replay_seed(seed: u64) -> Result<bool> {
+    trace::enable_printing();
     let report = Prefix::run(get_group_index(seed))?.run_seed(seed);
-    print!("{}{report}", trace::format_lines());
+    print!("{report}");
     Ok(report.violations.is_empty())
 }
 

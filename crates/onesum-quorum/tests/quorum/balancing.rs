@@ -195,6 +195,20 @@ async fn abandoned_batches_are_withdrawn_from_the_replicas() {
     assert_eq!(counts.served.load(Ordering::Relaxed), 4);
 }
 
+#[tokio::test(start_paused = true)]
+async fn slow_replicas_get_smaller_batches() {
+    let (load, quorum) = Load::start().await;
+    load.certify_batches(&quorum, 1).await;
+    assert_eq!(quorum.get_max_batch_size(), 32);
+    for (service_ms, expected_size) in [(35, 17), (200, 8)] {
+        let links =
+            CallCounts::default().wrap_links(&load.enclave, Duration::from_millis(service_ms));
+        let quorum = connect_links(&load.enclave, links);
+        load.count_signatures(&quorum).await;
+        assert_eq!(quorum.get_max_batch_size(), expected_size);
+    }
+}
+
 /// Sends 100 batches to replicas that together certify 15 a second, and 4 s later one more.
 /// Returns how long that one and the whole backlog take.
 async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Duration) {
