@@ -52,7 +52,7 @@ impl WitnessDelivery {
 
 impl LongLivedDevice {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
-        let population = Population::new(cluster.enrolment_key.clone(), rand::random());
+        let population = Population::new(cluster.fixture.enrolment_key.clone(), rand::random());
         let store = Arc::new(MemoryDevice::new(population.derive_device(0)));
         Self::connect(cluster, store)
     }

@@ -38,7 +38,7 @@ impl Phones {
     /// `scenario` determines the devices and their updates.
     pub fn new(cluster: Arc<Cluster>, scenario: Scenario) -> Self {
         Self {
-            population: Population::new(cluster.enrolment_key.clone(), scenario.seed),
+            population: Population::new(cluster.fixture.enrolment_key.clone(), scenario.seed),
             cluster,
             scenario,
             next_index: AtomicU32::new(0),

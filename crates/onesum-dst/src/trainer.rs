@@ -72,7 +72,7 @@ impl Trainer {
         self.requested_models.lock().push((round, model));
         let client = create_client(cluster, PhonePlan::RELIABLE, None);
         let result = client
-            .assign_model(round, model, &cluster.trainer_key)
+            .assign_model(round, model, &cluster.fixture.trainer_key)
             .await;
         let reply = match &result {
             Ok(()) => AssignmentReply::Accepted,

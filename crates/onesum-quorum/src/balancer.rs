@@ -56,7 +56,7 @@ struct BalancerState {
     active_limit: usize,
     /// A moving average of the verifiers' replies, with their round trips.
     verifier_latency: Duration,
-    /// The same for each upload, without the round trips.
+    /// The same for each upload, without the round trips. It follows a rise at once.
     upload_latency: Duration,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
@@ -141,7 +141,7 @@ impl Balancer {
     pub fn record_latency(&self, latency: Duration, round_trip: Duration, upload_count: usize) {
         let mut state = self.state.lock();
         let upload_latency = latency.saturating_sub(round_trip) / upload_count as u32;
-        state.upload_latency = (3 * state.upload_latency + upload_latency) / 4;
+        state.upload_latency = upload_latency.max((3 * state.upload_latency + upload_latency) / 4);
         state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
         if latency > round_trip + MAX_UNQUEUED_LATENCY {
             state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);

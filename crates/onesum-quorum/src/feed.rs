@@ -253,7 +253,7 @@ impl Quorum {
         missing: Option<Range<u32>>,
         source: &dyn BatchSource,
     ) -> Result<Reply, ReplicaError> {
-        let batches = match missing {
+        let mut batches = match missing {
             Some(indexes) => {
                 self.0
                     .batch_cache
@@ -270,16 +270,26 @@ impl Quorum {
             };
             return self.call_member(replica_index, |_| request.clone()).await;
         }
+        // Callers repeat a failed feed, and each attempt makes every replica open each envelope.
+        if self.lock_observations(replica_index).has_failed_repair {
+            batches.truncate(1);
+        }
         let mut batches = self
             .view_batches(replica_index, round.round, &batches)
             .await?;
         let append = self.append_batches(replica_index, round.round, known, Some(&batches));
         match append.await {
             Err(ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
-                self.repair_batches(&mut batches, source).await?;
+                let repair = self.repair_batches(&mut batches, source).await;
+                self.lock_observations(replica_index).has_failed_repair =
+                    repair == Err(ReplicaError::SeedsUnavailable);
+                repair?;
                 (self.append_batches(replica_index, round.round, known, Some(&batches))).await
             }
-            result => result,
+            result => {
+                self.lock_observations(replica_index).has_failed_repair &= result.is_err();
+                result
+            }
         }
     }
 

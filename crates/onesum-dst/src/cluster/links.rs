@@ -41,7 +41,7 @@ pub fn connect_admin(cluster: &Arc<Cluster>) -> (Admin, DropGuard) {
     let process = Process::new(cluster.network.clone(), Host::Operator);
     let trust = (*cluster.trust_file).clone();
     let dependencies = connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
-    let admin = Admin::new(dependencies, trust, cluster.receipt_key.clone());
+    let admin = Admin::new(dependencies, trust, cluster.fixture.receipt_key.clone());
     (admin, process.exited.drop_guard())
 }
 

@@ -11,6 +11,7 @@ use onesum_protocol::{Digest, Document, Round, RoundPublicKey};
 use onesum_quorum::testing::{DiskSnapshot, ReplicaFault, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio_util::sync::CancellationToken;
 
 use super::Cluster;
@@ -33,6 +34,8 @@ struct HostState {
     clone: Option<(Arc<TestReplica>, Routing)>,
     /// While a store is in flight: its instance, and the disk before it.
     unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot)>,
+    /// Every call that has changed the disk.
+    earlier_calls: Vec<Bytes>,
 }
 
 /// Which requests reach a clone instead of the original.
@@ -49,6 +52,7 @@ impl ReplicaHost {
             original,
             clone: None,
             unsynced_store: None,
+            earlier_calls: Vec::new(),
         };
         Self {
             index,
@@ -68,6 +72,14 @@ impl ReplicaHost {
         let reply =
             (self.get_original()).handle_request(&Request::DescribeRound { task_id, round });
         matches!(reply, Reply::Descriptor { round_key: Some(key), .. } if key.statement.public_key == round_key.to_bytes())
+    }
+
+    pub fn choose_earlier_call(&self) -> Option<Bytes> {
+        self.state
+            .lock()
+            .earlier_calls
+            .choose(&mut rand::rng())
+            .cloned()
     }
 
     /// Permits a link at every instance.
@@ -175,6 +187,10 @@ impl ReplicaHost {
         let reply_frame = (instance.handle_frame(frame)).expect("the instance is running");
         instance.set_disk_full(false);
         if instance.take_snapshot().0 != disk.0 {
+            self.state
+                .lock()
+                .earlier_calls
+                .push(Bytes::copy_from_slice(frame));
             self.state.lock().unsynced_store = Some((instance, disk));
             network.wait_for_disk(host).await;
             (self.state.lock().unsynced_store.take()).ok_or(ConnectionError)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use onesum_admin::{Admin, PlannedStore, StoragePlan};
 use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, RoundControl};
+use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     DeviceId, Hashable, OWNER_THRESHOLD, RoundNumber, SigningKey, Trust, get_round_range,
 };
@@ -43,10 +44,8 @@ pub struct Cluster {
     pub(super) ledger_trust: Mutex<LedgerTrust>,
     genesis: LinkRequest,
     first_round: Mutex<RoundNumber>,
-    pub owner_keys: [SigningKey; OWNER_THRESHOLD],
-    pub enrolment_key: SigningKey,
-    pub trainer_key: SigningKey,
-    pub(super) receipt_key: SigningKey,
+    /// Every long-term private key.
+    pub fixture: Fixture,
     /// The receipt key before the last rotation.
     pub(super) old_receipt_key: SigningKey,
     /// An aggregator that starts with the key and the trust file from before that rotation.
@@ -100,9 +99,9 @@ impl Cluster {
                 fixture.receipt_key.public_key(),
             ],
             has_models: Some(plan.has_models),
-            ..fixture.trust
+            ..fixture.trust.clone()
         };
-        let [owner_keys @ .., _] = fixture.owner_keys;
+
         let build_url = |index| {
             Url::parse(&format!("http://{index}.aggregator.invalid")).expect("the URL is valid")
         };
@@ -113,10 +112,7 @@ impl Cluster {
             latest_trust: Mutex::new(Arc::new(trust)),
             genesis,
             first_round: Mutex::new(RoundNumber::FIRST),
-            owner_keys,
-            enrolment_key: fixture.enrolment_key,
-            trainer_key: fixture.trainer_key,
-            receipt_key: fixture.receipt_key,
+            fixture,
             old_receipt_key,
             outdated_host: Mutex::default(),
             urls: (0..plan.aggregator_count).map(build_url).collect(),
@@ -183,12 +179,8 @@ impl Cluster {
         let admin = self.connect_local_admin();
         let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
         let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
-        let signing = admin.sign_recovery(
-            self.owner_keys.each_ref(),
-            None,
-            &inspection,
-            &absent_indexes,
-        );
+        let signing =
+            admin.sign_recovery(self.list_owner_keys(), None, &inspection, &absent_indexes);
         let request = signing.await.expect("the owner keys are the trust file's");
         self.permit_link(&request);
         let map = admin.begin_recovery(&request, &[]).await;
@@ -199,6 +191,10 @@ impl Cluster {
         }
         *self.first_round.lock() = *get_round_range(request.to_proposal().recovery_count).start();
         self.observe_open_round(&self.get_ledger()).await;
+    }
+
+    pub fn list_owner_keys(&self) -> [&SigningKey; OWNER_THRESHOLD] {
+        std::array::from_fn(|index| &self.fixture.owner_keys[index])
     }
 
     /// Runs `onesum permit` on every replica's host.
@@ -249,7 +245,7 @@ impl Cluster {
         Admin::new(
             dependencies,
             (*self.trust_file).clone(),
-            self.receipt_key.clone(),
+            self.fixture.receipt_key.clone(),
         )
     }
 

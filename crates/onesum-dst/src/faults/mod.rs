@@ -1,5 +1,6 @@
 //! Carries out a seed's faults on the cluster.
 
+mod forger;
 mod replicas;
 mod revert;
 mod revocation;
@@ -17,6 +18,7 @@ use onesum_protocol::RoundNumber;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::forger::run_forger;
 use self::rival::run_rival_proposer;
 use self::storage::{StorageSnapshot, restore_store};
 use crate::cluster::Cluster;
@@ -71,6 +73,10 @@ impl<'a> FaultInjector<'a> {
                 self.wait_for_start(fault).await;
                 let guard = self.start_rule(rule.clone());
                 return self.permanent_rules.lock().push(guard);
+            }
+            FaultKind::Forger { hostile_index } => {
+                self.wait_for_start(fault).await;
+                let _elapsed = timeout(duration, run_forger(cluster, hostile_index)).await;
             }
             FaultKind::RivalProposer => {
                 self.wait_for_start(fault).await;
@@ -246,6 +252,7 @@ fn classify_fault(kind: &FaultKind) -> String {
     match kind {
         FaultKind::Rule(rule) => classify_rule(rule),
         FaultKind::PermanentRule(rule) => format!("permanent {}", classify_rule(rule)),
+        FaultKind::Forger { .. } => "forger".into(),
         FaultKind::RivalProposer => "rival_proposer".into(),
         FaultKind::CrashLoop { .. } => "crash_loop aggregator".into(),
         FaultKind::OperatorClose => "operator_close".into(),

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use onesum_enclave::message::{Reply, Request};
 use onesum_log::{self as log, Ballot, Command, LogState};
@@ -92,24 +93,31 @@ async fn build_command(cluster: &Arc<Cluster>, state: &LogState) -> Option<Comma
 
 /// Sends `request` to every replica, and returns a quorum's votes if that many arrive.
 async fn collect_votes(cluster: &Arc<Cluster>, request: log::Request) -> Option<Vec<Vote>> {
-    let frame = Request::Log(request).encode_call(cluster.trust_file.task.id().0);
-    let call_replica = async |index: usize| {
-        let (source, frame, owner) = (Host::RivalProposer, frame.clone(), cluster.clone());
-        let effect = async move {
-            let disconnected = CancellationToken::new();
-            (owner.replicas[index].serve_call(&owner, source, &frame, &disconnected)).await
-        };
-        let result = (cluster.network).send_request(source, Host::Replica(index), effect);
-        match Reply::from_bytes(&result.await.flatten().ok()?).ok()? {
-            Reply::Log(log::Response(Ok(log::Reply::Vote(vote)))) => Some(vote),
-            _ => None,
-        }
+    let frame = Bytes::from(Request::Log(request).encode_call(cluster.trust_file.task.id().0));
+    let request_vote = async |index| match call_replica(cluster, index, frame.clone()).await? {
+        Reply::Log(log::Response(Ok(log::Reply::Vote(vote)))) => Some(vote),
+        _ => None,
     };
-    let replies = join_all((0..cluster.replicas.len()).map(call_replica)).await;
+    let replies = join_all((0..cluster.replicas.len()).map(request_vote)).await;
     let votes = Vec::from_iter(replies.into_iter().flatten());
     Some(
         votes
             .get(..cluster.plan.replica_set.quorum_size())?
             .to_vec(),
     )
+}
+
+/// Returns the reply, if it arrives.
+pub(super) async fn call_replica(
+    cluster: &Arc<Cluster>,
+    index: usize,
+    frame: Bytes,
+) -> Option<Reply> {
+    let (source, owner) = (Host::RivalProposer, cluster.clone());
+    let effect = async move {
+        let disconnected = CancellationToken::new();
+        (owner.replicas[index].serve_call(&owner, source, &frame, &disconnected)).await
+    };
+    let result = (cluster.network).send_request(source, Host::Replica(index), effect);
+    Reply::from_bytes(&result.await.flatten().ok()?).ok()
 }

@@ -85,7 +85,7 @@ pub async fn change_roster(cluster: &Arc<Cluster>) {
     };
     repeat_command_with_kill(cluster, "upgrade-enclave", async |admin| {
         let ledger = admin.verify_ledger().await?;
-        let signing = ledger.sign_roster_change(cluster.owner_keys.each_ref(), add_measurement);
+        let signing = ledger.sign_roster_change(cluster.list_owner_keys(), add_measurement);
         if let Some(request) = signing.await? {
             cluster.permit_link(&request);
             ledger.begin_roster_change(&request).await?;

@@ -27,6 +27,10 @@ pub enum FaultKind {
     RosterChange,
     /// A proposer asks for votes against the pending round's release or outcome, in ever later ballots.
     RivalProposer,
+    /// An attacker replays requests, and shows false chains to every party.
+    Forger {
+        hostile_index: usize,
+    },
     StoreRollback {
         store_index: usize,
         snapshot: Option<Trigger>,

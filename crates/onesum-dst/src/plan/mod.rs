@@ -39,6 +39,8 @@ const GROUP_SIZE: u64 = 50;
 const SIX_REPLICA_INTERVAL: u64 = 4;
 /// The share of seeds in which the owners change the roster.
 const ROSTER_CHANGE_SHARE: f64 = 0.15;
+/// The share of seeds with an attacker who replays requests and forges chains.
+const FORGER_SHARE: f64 = 0.2;
 const PHONES_PER_SEED: Range<usize> = 16..32;
 const BURSTS_PER_SEED: Range<usize> = 1..3;
 
@@ -299,6 +301,13 @@ impl SeedPlan {
         faults.extend(planner.draw_list(0..3, Planner::draw_lie));
         if planner.rng.random_bool(ROSTER_CHANGE_SHARE) {
             faults.push(planner.schedule_fault(FaultKind::RosterChange));
+        }
+        if derive_rng(seed, "forger", &[]).random_bool(FORGER_SHARE) {
+            faults.push(Fault {
+                kind: FaultKind::Forger { hostile_index },
+                start: Trigger::AfterPrefix(Duration::ZERO),
+                duration: 2 * group.round_duration,
+            });
         }
         let mut assignments = planner.draw_list(0..5, |planner| {
             (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
