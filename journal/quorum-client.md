@@ -56,6 +56,14 @@ The probe proposes them. Each index has a token bucket of four joins, with one m
 The first version charged an index whenever a client saw its key change. With three aggregators that took turns, each saw two
 joins as one, and the test counted 9 joins in 60 s instead of 7. A client now charges the difference of the epochs.
 
+## What the simulation found
+
+- With one replica down, an original and its empty copy behind one address decided the copy's join, because the original voted. Removing the copy again
+  halted the log. The client no longer asks the joining index for its vote.
+- A round whose seeds were lost made the feeder and the finalizer repeat a repair of 256 members for each replica. One seed forwarded 421,566 envelopes, and others
+  exceeded the limit of 120 CPU-seconds. The feeder now backs off, and both send one batch at a time after a failure.
+- With replicas that check 11 uploads a second each, one batch of 32 takes 2.8 s of the 3 s that a receipt may take. Batches now shrink towards a latency of 600 ms.
+
 ## Wrong guesses
 
 - `fetch_state` first took any quorum of replies. A removed process answered for its old state before the client had heard of the join, and

@@ -9,6 +9,7 @@ mod decisions;
 mod genesis;
 mod harness;
 mod joins;
+mod known_issues;
 mod recoveries;
 mod repairs;
 mod rosters;

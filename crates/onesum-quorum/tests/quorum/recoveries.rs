@@ -172,24 +172,6 @@ async fn recovered_copy_leaves_the_members_of_the_original_in_their_history() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the original has lost its empty replica")]
-async fn recovered_copy_leaves_an_empty_replica_of_the_original_in_its_history() {
-    let (original, quorum, _) = start_round().await;
-    let copy = start_recovered_copy(&original, &quorum);
-    original.replicas[3].wipe();
-    let mixed_quorum = connect_to(
-        &copy,
-        &[&copy.replicas[..3], &original.replicas[3..]].concat(),
-    );
-    mixed_quorum.probe_replicas().await;
-    assert_ne!(
-        quorum.probe_replicas().await[3],
-        Err(ReplicaError::LaterEpoch(Box::new(copy.fixture.trust))),
-        "known issue: the original has lost its empty replica"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 async fn owners_alone_cannot_end_a_history() {
     let (enclave, quorum, round) = start_round().await;
     let certified = get_certified(&quorum);
@@ -274,7 +256,7 @@ fn clone_replicas(enclave: &TestReplicas) -> TestReplicas {
 }
 
 /// Copies the files of every replica of `original` to other hosts, and recovers those.
-fn start_recovered_copy(original: &TestReplicas, quorum: &Quorum) -> TestReplicas {
+pub fn start_recovered_copy(original: &TestReplicas, quorum: &Quorum) -> TestReplicas {
     let mut copy = clone_replicas(original);
     (copy.replicas.iter()).for_each(|replica| TestReplica::restart_from_copy(replica));
     copy.complete_link(&copy.sign_recovery(&get_certified(quorum), 1, &[]));
