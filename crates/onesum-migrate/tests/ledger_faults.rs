@@ -4,13 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
 
+use onesum_log::RecoveryBase;
 use onesum_migrate::{ConversionError, LedgerSnapshot};
-use onesum_protocol::Trust;
+use onesum_protocol::{RoundNumber, SigningKey, Trust};
+use onesum_quorum::LinkRequest;
 use onesum_state::StateError;
-use onesum_state::ledger::{Head, keys, load_epochs};
+use onesum_state::ledger::{Head, LedgerTrust, keys};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, build_map};
 use onesum_storage::{Ledger, LedgerConfig, LedgerId, Transaction, open_ledger};
 use tempfile::TempDir;
+
+/// Each fixture has an unfinished round, so its genesis leaves a gap up to this round.
+const FIRST_ROUND: RoundNumber = RoundNumber(2_000_001);
 
 const FIXTURES: [&str; 7] = [
     "v2/local",
@@ -61,13 +66,27 @@ impl Fixture {
         snapshot: &LedgerSnapshot,
     ) -> Result<(), ConversionError> {
         let map = build_map(LedgerId::Memory(0), &["a", "b", "c"], 3);
+        let trust = Trust {
+            task: snapshot.task.clone(),
+            ..self.trust.clone()
+        };
+        let base = RecoveryBase::for_migration(&trust, snapshot.last_outcome.clone(), FIRST_ROUND);
+        let [first_key, second_key] = [0, 1].map(|index| {
+            let path = self
+                .directory
+                .path()
+                .join(format!("task/authority/owner-{index}.key"));
+            SigningKey::from_file_bytes(&fs::read(path).unwrap()).unwrap()
+        });
+        let genesis =
+            LinkRequest::sign_recovery(base.unwrap(), 0, [(0, &first_key), (1, &second_key)]);
         snapshot
-            .migrate_ledger(ledger, &self.trust, &map, &BTreeSet::new())
+            .migrate_ledger(ledger, &self.trust, &map, &genesis, &BTreeSet::new())
             .await
     }
 
     async fn read_head(&self, ledger: &dyn Ledger) -> Result<Head, StateError> {
-        Head::read_required(ledger, &load_epochs(ledger, &self.trust).await?.task).await
+        Head::read_required(ledger, &LedgerTrust::new(self.trust.clone())).await
     }
 }
 
@@ -94,7 +113,11 @@ async fn repetition_after_any_failed_commit_gives_the_same_ledger() {
                 .any(|key| key.trim_start_matches("head/").starts_with("store")),
             "{name}"
         );
-        assert_eq!(fixture.read_snapshot(&*ledger).await.member_count, 1_000);
+        assert_eq!(snapshot.member_count, 1_000, "{name}");
+        assert!(
+            !expected.keys().any(|key| key.starts_with("rounds/")),
+            "{name}"
+        );
 
         for (index, fault) in (0..commit_count)
             .flat_map(|index| [(index, Fault::FailBefore), (index, Fault::FailAfter)])

@@ -258,7 +258,7 @@ async fn the_first_start_after_a_migration_compares_and_replaces_a_mark_of_relea
             RoundNumber::FIRST,
             models,
         );
-        let (evidence, setting) = ((0_u8, false, 0_u32), ("test", 100_u64, 1_u64, true));
+        let (evidence, setting) = ((0_u8, false, 0_u32), ("test", 70_000_u64, 1_u64, true));
         let fields = (
             *b"1SLU\x03",
             progress,
@@ -285,5 +285,8 @@ async fn the_first_start_after_a_migration_compares_and_replaces_a_mark_of_relea
             Some(_) => assert_eq!((current_count, restored_model), (0, None)),
             None => assert!(current_count >= 3 && restored_model == Some(model)),
         }
+        // The ledger and the config files were from before the mark's retention.
+        let retained_rounds = cluster.read_head().await.map.value.task.retained_rounds;
+        assert_eq!(retained_rounds == 70_000, expected_reason.is_none());
     }
 }

@@ -327,7 +327,7 @@ fn a_new_index_takes_no_part_in_a_round_of_four_seeds() {
         seed_checker: &SeedChecker::new(&round.to_parameters()).unwrap(),
     };
     assert_eq!(
-        signer.sign_batch(&list_views(&round, &submissions, 0), false),
+        signer.sign_batch(list_views(&round, &submissions, 0), false),
         Err(no_seeds.clone())
     );
     assert_eq!(

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use onesum_protocol::testing::Fixture;
+use onesum_protocol::testing::{Fault, Fixture};
 use onesum_protocol::*;
 use rand::prelude::*;
 use serde::de::DeserializeOwned;
@@ -14,7 +14,7 @@ use crate::entries::EntryInput;
 use crate::epoch_vectors::{ConfirmationInput, EpochResultInput, WitnessInput};
 use crate::fuzzing::assert_mutants_fail;
 use crate::results::ResultInput;
-use crate::scenario::{DIMENSION, FIXTURE, ROUND, verify_outcome};
+use crate::scenario::{DIMENSION, FIXTURE, ROUND, build_list, list_selected, verify_outcome};
 use crate::vectors::locate_file;
 
 /// A JSON file of an earlier version's vectors.
@@ -296,6 +296,39 @@ fn trust_file_refuses_a_version_2_list_even_if_it_is_empty() {
         assert_eq!(
             Trust::from_toml(&format!("{field} = []\n{text}")).err(),
             Some(TrustError::UnexpectedField(field))
+        );
+    }
+}
+
+/// Its version 2 layout had no room for hostile members, whose values could wrap a slot of the sum.
+#[test]
+fn a_migrated_task_without_a_norm_bound_cannot_be_wrapped() {
+    let earlier = FIXTURE.with_trust(load_vectors("v2").read_trust("/trust"));
+    let fixture = earlier.migrate(None, RoundNumber(4));
+    let round = fixture.derive_round(RoundNumber(4));
+    assert_eq!(round.task().parameters().norm_bound, None);
+    assert_eq!(round.task().layout(), ROUND.task().layout());
+
+    let mut device_indexes = list_selected(&round).take(1000);
+    let (device_index, update) = (device_indexes.next().unwrap(), [i32::MAX; DIMENSION]);
+    let oversized = fixture.prepare_faulty(&round, device_index, &update, Fault::OversizedNorm);
+    let view = fixture.parse_prefix(&round, &oversized).to_view(0);
+    assert_eq!(
+        fixture.sign_batch(&round, 0, &[view], true).rejections,
+        [(0, UploadRejection::Proof)]
+    );
+
+    let submission = fixture.prepare(&round, device_index, &update);
+    let cheap_entries = device_indexes.map(|index| fixture.sign_cheap_entry(&round, index));
+    let members = build_list(cheap_entries.chain([submission.entry]));
+    let (outcome, result) = fixture.publish_sum(&round, Digest::default(), &members, &[submission]);
+    for width in 32..62 {
+        let (outcome, result) =
+            fixture.forge_result(&outcome, &result, |values| values[0] -= 1 << width);
+        let verdict = verify_outcome(&fixture, outcome).verify_sum(&result);
+        assert!(
+            matches!(verdict, Err(VerificationError::Fraud(_))),
+            "{width} bits: {verdict:?}"
         );
     }
 }

@@ -52,7 +52,7 @@ struct SummaryV2(Progress<LineageV2>, Evidence);
 struct SummaryV3 {
     progress: Progress<Lineage>,
     evidence: Evidence,
-    /// One node's `retained_rounds`, which the map replaces.
+    /// The name of the node with the largest `retained_rounds`, that value, and two fields that order settings.
     retention_setting: (String, u64, u64, bool),
     change_count: u64,
     removed_stores: BTreeSet<StoreId>,
@@ -88,6 +88,7 @@ impl<L: Into<Lineage>> Progress<L> {
             map: MarkedMap::Unmigrated {
                 change_count: 0,
                 removed_stores: BTreeSet::new(),
+                retained_rounds: 0,
             },
             first_retained_round: None,
         }
@@ -100,6 +101,7 @@ impl From<SummaryV3> for LedgerSummary {
             map: MarkedMap::Unmigrated {
                 change_count: old.change_count,
                 removed_stores: old.removed_stores,
+                retained_rounds: old.retention_setting.1,
             },
             ..old.progress.extend(old.evidence)
         }

@@ -23,6 +23,9 @@ pub enum MarkedMap {
         change_count: u64,
         /// The stores that had been removed.
         removed_stores: BTreeSet<StoreId>,
+        /// The largest `retained_rounds` of any aggregator. No mark of this release has this variant.
+        #[borsh(skip)]
+        retained_rounds: u64,
     },
 }
 
@@ -49,6 +52,19 @@ impl MarkedMap {
         match self {
             Self::Stored { cluster_id, .. } => Some(*cluster_id),
             Self::Unmigrated { .. } => None,
+        }
+    }
+
+    /// Returns the `retained_rounds` that `map` lacks, if it is unchanged since its migration from a ledger
+    /// and from config files that had lost a higher value.
+    pub(crate) fn find_lost_retention(&self, map: &ClusterMap) -> Option<u64> {
+        match *self {
+            Self::Unmigrated {
+                retained_rounds, ..
+            } if self.get_version() == map.version => {
+                Some(retained_rounds).filter(|&count| count > map.task.retained_rounds)
+            }
+            _ => None,
         }
     }
 

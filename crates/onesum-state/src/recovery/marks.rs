@@ -11,7 +11,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use onesum_protocol::{Digest, Document, ModelDigest, PublicKey, RoundNumber, Signed, SigningKey};
 use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
-use onesum_storage::{Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, StoreSet, Transaction};
+use onesum_storage::{
+    ClusterMap, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, StoreSet, Transaction,
+};
 use tokio::sync::OnceCell;
 
 use super::marked_map::MarkedMap;
@@ -104,6 +106,16 @@ impl LedgerMarks {
                 tracing::warn!(
                     version,
                     "restoring the cluster map that the ledger has lost"
+                );
+                Some(head.put_map(Transaction::new(), &map))
+            } else if let Some(retained_rounds) = lost.retained_rounds {
+                let mut map = ClusterMap::clone(&head.map.value);
+                self.stores.apply_map(&map)?;
+                (map.version, map.task.retained_rounds) = (map.version + 1, retained_rounds);
+                self.stores.write_map(&map).await?;
+                tracing::warn!(
+                    retained_rounds,
+                    "restoring the retention that the migrated ledger had lost"
                 );
                 Some(head.put_map(Transaction::new(), &map))
             } else if let Some(witness) = &lost.halt {
@@ -313,6 +325,8 @@ impl LedgerMarks {
                 if summary.lacks_migrated_change(&marked, head) {
                     return Err(LedgerMismatch::LostMap(marked.map.get_version()));
                 }
+                let lost_retention = marked.map.find_lost_retention(&head.map.value);
+                all_lost.retained_rounds = all_lost.retained_rounds.max(lost_retention);
             }
         }
         if let Some(marked) = self.find_summary_before_recovery(marks) {

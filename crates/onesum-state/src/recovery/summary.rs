@@ -52,6 +52,7 @@ pub(crate) struct LostRecords {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     pub halt: Option<Witness>,
     pub map: Option<MarkedMap>,
+    pub retained_rounds: Option<u64>,
     pub first_retained_round: Option<RoundNumber>,
 }
 
@@ -60,6 +61,7 @@ impl LostRecords {
         self.models.is_empty()
             && self.halt.is_none()
             && self.map.is_none()
+            && self.retained_rounds.is_none()
             && self.first_retained_round.is_none()
     }
 
@@ -222,6 +224,7 @@ mod tests {
             earlier_keys: vec![fixture.receipt_key.public_key(); MAX_EARLIER_KEY_COUNT],
             // Release 0.4.0 listed at most 64 removed stores.
             map: MarkedMap::Unmigrated {
+                retained_rounds: 0,
                 change_count: 0,
                 removed_stores: (0..64).map(onesum_storage::StoreId).collect(),
             },

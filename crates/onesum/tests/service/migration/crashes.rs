@@ -15,13 +15,14 @@ pub fn migrate_with_crashes(
     workspace: &Workspace,
     directory: &str,
     stores: &[(StoreId, StoreAddress)],
+    rounds: Rounds,
 ) {
     let directory = workspace.resolve(directory);
     let (mut writes, mut saved_maps) = (BTreeSet::new(), BTreeSet::new());
     let mut run_migration = || {
         let mut is_finished = false;
         wait_until("the migration has the deployment's locks", || {
-            match run_until_new_write(&directory, stores, &mut writes) {
+            match run_until_new_write(&directory, stores, rounds, &mut writes) {
                 // The child of another test holds a lock's descriptor until its `exec`.
                 Err(ClusterError::ConcurrentChange(_) | ClusterError::AlreadyRunning(_)) => {
                     return false;
@@ -46,11 +47,13 @@ pub fn migrate_with_crashes(
 fn run_until_new_write(
     directory: &Path,
     stores: &[(StoreId, StoreAddress)],
+    rounds: Rounds,
     writes: &mut BTreeSet<MigrationWrite>,
 ) -> Result<(), ClusterError> {
     let options = MigrationOptions {
         declared_stores: stores.iter().cloned().collect(),
         clock_observation_time: Duration::ZERO,
+        abandons_unfinished_rounds: rounds == Rounds::Abandoned,
         ..MigrationOptions::default()
     };
     let observer = |write| match writes.insert(write) {

@@ -31,7 +31,7 @@ fn swap_first_stores(workspace: &Workspace, name: &str) {
 
 #[test]
 fn bindings_give_the_ids_whatever_the_order_of_the_lists() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     swap_first_stores(&workspace, "aggregator-0");
     // The ledger identifies a store that does not answer.
     fs::remove_dir_all(workspace.resolve("task/storage/blobs-1")).unwrap();
@@ -44,14 +44,21 @@ fn bindings_give_the_ids_whatever_the_order_of_the_lists() {
 fn lists_in_different_orders_are_refused_without_bindings() {
     let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
     swap_first_stores(&workspace, "aggregator-2");
-    expect_refusal(&workspace, "", 1, "blobs-0: listed as store-0 or store-1");
-    workspace.expect_success("migrate task --store store-0=blobs-0 --store store-1=blobs-1");
+    expect_refusal(
+        &workspace,
+        "--abandon-unfinished-rounds",
+        1,
+        "blobs-0: listed as store-0 or store-1",
+    );
+    workspace.expect_success(&format!(
+        "{ABANDON_COMMAND} --store store-0=blobs-0 --store store-1=blobs-1"
+    ));
     assert_eq!(describe_map(&workspace)[1..3], LOCAL_MAP[1..3]);
 }
 
 #[test]
 fn store_with_two_addresses_is_refused_until_one_is_declared() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     copy_directory(&workspace, "task/storage/blobs-0", "task/storage/copy");
     edit_config(&workspace, "aggregator-1", "blobs-0", "copy");
     let output = expect_refusal(&workspace, "", 1, "store-0 has 2 addresses");
@@ -68,14 +75,14 @@ fn store_with_two_addresses_is_refused_until_one_is_declared() {
 
 #[test]
 fn copy_from_before_a_move_is_refused() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     fs::remove_dir_all(workspace.resolve("task/disks/moved/tokens")).unwrap();
     expect_refusal(&workspace, "", 1, "this is an earlier copy");
 }
 
 #[test]
 fn disks_that_were_swapped_are_refused() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     for (old, new) in [
         ("blobs-0", "swapped"),
         ("blobs-1", "blobs-0"),
@@ -90,7 +97,7 @@ fn disks_that_were_swapped_are_refused() {
 #[test]
 fn store_of_another_task_is_refused_even_if_declared() {
     for fixture in ["v6/recovered", "v3/73a71b8-local"] {
-        let workspace = extract_deployment(&["v6/local"], "task");
+        let workspace = extract_finished_deployment();
         let other = extract_deployment(&[fixture], "task");
         let path = "task/storage/blobs-0";
         fs::remove_dir_all(workspace.resolve(path)).unwrap();
@@ -103,7 +110,7 @@ fn store_of_another_task_is_refused_even_if_declared() {
 
 #[test]
 fn store_that_another_migration_has_labelled_is_refused() {
-    let [workspace, other] = [(); 2].map(|()| extract_deployment(&["v6/local"], "task"));
+    let [workspace, other] = [(); 2].map(|()| extract_finished_deployment());
     other.expect_success("migrate task");
     let path = "task/storage/blobs-0/_label";
     workspace.write_file(path, other.read_text(path));
@@ -117,7 +124,7 @@ fn store_that_another_migration_has_labelled_is_refused() {
 
 #[test]
 fn list_with_more_or_fewer_stores_than_the_ledger_is_refused() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     let extra_table = format!("{STORE_TABLE}\"../storage/extra\"\n\n[staging]");
     edit_config(&workspace, "aggregator-2", "[staging]", &extra_table);
     expect_refusal(&workspace, "", 1, "The ledger has 3 stores, not 4");
@@ -128,7 +135,7 @@ fn list_with_more_or_fewer_stores_than_the_ledger_is_refused() {
 
 #[test]
 fn different_round_durations_are_refused() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     edit_config(
         &workspace,
         "aggregator-2",
@@ -140,7 +147,7 @@ fn different_round_durations_are_refused() {
 
 #[test]
 fn missing_mounts_are_refused() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     for name in ["blobs-0", "blobs-1"] {
         empty_directory(&workspace.resolve("task/storage").join(name));
     }
@@ -169,7 +176,7 @@ fn missing_mounts_are_refused() {
 
 #[test]
 fn converted_config_keeps_its_comments_whatever_its_encoding() {
-    let workspace = extract_deployment(&["v6/local"], "task");
+    let workspace = extract_finished_deployment();
     edit_all_configs(&workspace, "blobs-0", "./blobs-0/");
     let path = "task/aggregator-0/config.toml";
     let text = format!("\u{feff}# A comment.\n{}", workspace.read_text(path));

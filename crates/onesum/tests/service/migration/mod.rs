@@ -26,8 +26,19 @@ use crate::support::{ChildGuard, Workspace, get_program, list_files};
 
 type Sum = [i64; 4];
 
-const FIXTURE_BASE_PORT: u16 = 15_400;
-/// The first ports of no reservation overlap these, so no port is relocated twice.
+/// What a migration does with the last rounds of the old release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rounds {
+    /// The old release has finished them.
+    Finished,
+    /// They become a gap.
+    Abandoned,
+}
+
+const ABANDON_COMMAND: &str = "migrate task --abandon-unfinished-rounds";
+/// The first round after the gap of a task that was never recovered.
+const GAP_END: u64 = 1_000_001;
+/// A reservation has the first ports of a fixture or none of them, so no port is relocated twice.
 const FIXTURE_PORT_COUNT: u16 = 16;
 const LOCAL_ROUND_1_SUM: Sum = [1_011, -499_480, 2_149_630_631_177, -2_149_631_131_608];
 const CLUSTER_ROUND_1_SUM: Sum = [1_001, -499_500, 2_149_630_631_147, -2_149_631_131_648];
@@ -55,7 +66,19 @@ fn extract_deployment(archives: &[&str], name: &str) -> Workspace {
     workspace
 }
 
+/// Extracts `v6/local` after release 0.4.0 has published its open round.
+fn extract_finished_deployment() -> Workspace {
+    extract_deployment(&["v6/local"], "finished/task")
+}
+
+fn read_base_port(directory: &Path) -> u16 {
+    let spec = fs::read_to_string(directory.join("authority/deployment.toml")).unwrap();
+    let base_port = spec.parse::<toml::Table>().unwrap()["topology"]["base_port"].as_integer();
+    base_port.unwrap() as u16
+}
+
 fn relocate_ports(directory: &Path, base_port: u16) {
+    let fixture_port = read_base_port(directory);
     for path in list_files(directory) {
         if path
             .extension()
@@ -64,8 +87,8 @@ fn relocate_ports(directory: &Path, base_port: u16) {
             let mut text = fs::read_to_string(&path).unwrap();
             for offset in 0..FIXTURE_PORT_COUNT {
                 for prefix in ["127.0.0.1:", "port = "] {
-                    let [old, new] = [FIXTURE_BASE_PORT, base_port]
-                        .map(|base| format!("{prefix}{}", base + offset));
+                    let [old, new] =
+                        [fixture_port, base_port].map(|base| format!("{prefix}{}", base + offset));
                     text = text.replace(&old, &new);
                 }
             }
@@ -83,14 +106,6 @@ async fn start_service(workspace: Workspace) -> Service {
     let mut service = open_service(workspace);
     service.start_nodes().await;
     service.run_operator_command("confirm");
-    service
-}
-
-async fn start_replicas(workspace: Workspace) -> Service {
-    let mut service = open_service(workspace);
-    for name in ENCLAVES {
-        service.start_node(name).await;
-    }
     service
 }
 
@@ -170,19 +185,19 @@ fn start_storage_nodes(workspace: &Workspace, host: &str) -> Vec<ChildGuard> {
 }
 
 /// Migrates `ceremony` with a crash after each write, and copies its files to the host `task`.
-fn migrate_separate_host(workspace: &Workspace) {
+fn migrate_separate_host(workspace: &Workspace, rounds: Rounds) {
     let _nodes = start_storage_nodes(workspace, "task");
-    migrate_with_crashes(workspace, "ceremony", &[]);
+    migrate_with_crashes(workspace, "ceremony", &[], rounds);
     let output = workspace.expect_success("migrate ceremony");
     assert!(output.contains("up to date"), "{output}");
     copy_directory(workspace, "ceremony/hosts/a", "task");
 }
 
 /// Migrates `task` with a crash after each write.
-fn migrate_one_host(workspace: &Workspace) {
+fn migrate_one_host(workspace: &Workspace, rounds: Rounds) {
     // Each run would otherwise wait for an election.
     let _nodes = start_storage_nodes(workspace, "task");
-    migrate_with_crashes(workspace, "task", &[]);
+    migrate_with_crashes(workspace, "task", &[], rounds);
 }
 
 /// Leaves out the locks, and the files of the ledger, which opening it changes.
@@ -216,6 +231,45 @@ async fn assert_result(service: &Service, round: u64, expected: impl AsRef<[i64]
         npy::read_sum(&path.join("sum.npy"), expected.len()).unwrap(),
         expected
     );
+}
+
+/// Requires `round`, for which device 0 has a receipt, to be reported as a part of a gap.
+fn assert_abandoned(service: &Service, round: u64) {
+    let command = format!(
+        "result {round} --output abandoned --receipt receipts/{round}-0.receipt --trust task/trust.toml --url {}",
+        service.get_url()
+    );
+    let output = service.workspace.build_command(&command).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(
+        output.status.code() == Some(3) && text.contains("gap"),
+        "{text}"
+    );
+    assert!(!service.workspace.resolve("abandoned/sum.npy").exists());
+}
+
+/// Saves the trust file that devices have before the migration, and keep after it.
+fn save_device_trust(workspace: &Workspace) {
+    workspace.write_file("device-trust.toml", workspace.read_text("task/trust.toml"));
+}
+
+/// Runs `command` on the first aggregator, with the trust file of [`save_device_trust`].
+#[track_caller]
+fn run_device_command(service: &Service, command: &str) {
+    let url = service.get_url();
+    (service.workspace).expect_success(&format!("{command} --trust device-trust.toml --url {url}"));
+}
+
+fn assign_model(service: &Service, model: &str, round: u64) {
+    service.run_client_command(&format!(
+        "set-model {model} --round {round} --trainer-key task/authority/trainer.key"
+    ));
+}
+
+/// Runs `statement` on the SQLite ledger, and returns the number of changed records.
+fn edit_ledger(workspace: &Workspace, statement: &str) -> usize {
+    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
+    ledger.unwrap().execute(statement, []).unwrap()
 }
 
 /// `options` name the open round's model, if it has one.

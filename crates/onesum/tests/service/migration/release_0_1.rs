@@ -31,12 +31,12 @@ const WRITTEN_FILES: [&str; 11] = [
 ];
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deployment_on_sqlite_keeps_its_data_and_continues_in_version_2() {
+async fn deployment_on_sqlite_keeps_its_data_and_continues_in_version_3() {
     check_migrated_deployment(&FINISHED_LOCAL, LOCAL_ROUND_1_SUM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deployment_on_etcd_keeps_its_data_and_continues_in_version_2() {
+async fn deployment_on_etcd_keeps_its_data_and_continues_in_version_3() {
     check_migrated_deployment(&FINISHED_CLUSTER, CLUSTER_ROUND_1_SUM).await;
 }
 
@@ -78,60 +78,34 @@ async fn abandoned_round_is_a_gap_and_is_never_released() {
 
     let service = start_service(workspace).await;
     assert_result(&service, 1, LOCAL_ROUND_1_SUM).await;
-    let url = service.get_url();
-    let command = format!("result 2 --output result-2 --trust task/trust.toml --url {url}");
-    let output = service.workspace.build_command(&command).output().unwrap();
-    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(!output.status.success() && text.contains("gap"), "{text}");
-    assert!(!service.workspace.resolve("result-2/sum.npy").exists());
-    let cohort = service.fill_round(1_000_001, FLOOR).await;
+    assert_abandoned(&service, 2);
+    let cohort = service.fill_round(GAP_END, FLOOR).await;
     assert_revocation(&service, "");
     service.publish_round(&cohort).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn abandoned_round_on_a_separate_host_ends_with_a_recovery() {
+async fn abandoned_round_on_a_separate_host_is_a_gap() {
     let workspace = extract_deployment(&["v1/cluster"], "task");
     separate_ceremony(&workspace);
-    let _nodes = start_storage_nodes(&workspace, "task");
-    let output = workspace.expect_success("migrate ceremony --abandon-unfinished-rounds");
-    assert!(output.contains("only after `onesum recover`"), "{output}");
-    copy_directory(&workspace, "ceremony/hosts/a", "task");
-    let mut service = start_replicas(workspace).await;
-    let workspace = &service.workspace;
-    let epochs_path = "ceremony/authority/epochs.bin";
-    let read_epochs = || fs::read(workspace.resolve(epochs_path)).unwrap();
-    let first_epochs = read_epochs();
-    let mut recovery = spawn_command(workspace, "recover ceremony");
-    wait_until("the epoch is signed", || read_epochs() != first_epochs);
-    for name in ENCLAVES {
-        workspace.expect_success(&format!(
-            "permit {epochs_path} --config task/{name}/config.toml"
-        ));
-    }
-    assert!(recovery.0.wait().unwrap().success());
-    for index in 0..3 {
-        let port = workspace.get_base_port() + 7 + index;
-        service.run_operator_command(&format!(
-            "set-store {index} --address https://127.0.0.1:{port}"
-        ));
-    }
-    service.start_node(AGGREGATORS[0]).await;
+    migrate_separate_host(&workspace, Rounds::Abandoned);
+    let service = start_service(workspace).await;
     assert_result(&service, 1, CLUSTER_ROUND_1_SUM).await;
-    service.run_client_command(
-        "submit updates/3-0.npy --round 2000001 --device devices/0.json --receipt new.receipt",
-    );
+    assert_abandoned(&service, 2);
+    service.run_client_command(&format!(
+        "submit updates/3-0.npy --round {GAP_END} --device devices/0.json --receipt new.receipt"
+    ));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unused_deployment_begins_version_2_with_round_1() {
+async fn unused_deployment_begins_with_round_1() {
     let workspace = extract_deployment(&["v1/first-round"], "task-unused");
     workspace.expect_success("migrate task");
     start_service(workspace).await.fill_round(1, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn options_apply_only_to_version_2_rounds() {
+async fn options_apply_only_to_new_rounds() {
     let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     let command = "migrate task --min-member-count 1200 --norm-bound 4294967296";
     workspace.expect_success(command);
@@ -168,7 +142,7 @@ async fn version_1_backup_restores_results_and_revocations() {
 async fn separate_host_runs_with_the_files_that_migrate_names() {
     let workspace = extract_deployment(&FINISHED_CLUSTER, "task");
     separate_ceremony(&workspace);
-    migrate_separate_host(&workspace);
+    migrate_separate_host(&workspace, Rounds::Finished);
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
     service.fill_round(3, 1).await;
@@ -182,7 +156,12 @@ async fn postponed_migration_computes_first_round_again() {
     let stale_trust = (workspace.read_text("task/trust.toml"))
         .replace("first_round = 3", "first_round = 2")
         .replace("has_models = false\n", "");
-    let workspace = extract_deployment(&FINISHED_LOCAL, "task");
+    let (migrated, workspace) = (workspace, extract_deployment(&FINISHED_LOCAL, "task"));
+    for name in &WRITTEN_FILES[..5] {
+        let [source, destination] =
+            [&migrated, &workspace].map(|one| one.resolve("task").join(name));
+        copy_file(&source, &destination);
+    }
     workspace.write_file("task/trust.toml", stale_trust);
 
     workspace.expect_success("migrate task");
@@ -272,7 +251,7 @@ fn refused_migration_writes_no_file() {
 
     // The replicas have an outcome, so the empty ledger is not that of an unused deployment.
     empty_directory(&workspace.resolve("task/storage"));
-    expect_refusal(&workspace, "", 1, "the last version 1 round is unknown");
+    expect_refusal(&workspace, "", 1, "the last round is unknown");
 
     let _listener = TcpListener::bind(("127.0.0.1", workspace.get_base_port() + 1)).unwrap();
     expect_refusal(&workspace, "", 1, "aggregator-1 is running");
@@ -305,9 +284,12 @@ fn ledger_and_stores_from_before_a_released_round_are_refused() {
             .map(|task| workspace.resolve(format!("{task}/{name}/data/state.sealed")));
         fs::copy(released, own).unwrap();
     }
-    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
-    let deletion = "DELETE FROM records WHERE key LIKE 'rounds/2/%'";
-    assert!(ledger.unwrap().execute(deletion, []).unwrap() > 0);
+    assert!(
+        edit_ledger(
+            &workspace,
+            "DELETE FROM records WHERE key LIKE 'rounds/2/%'"
+        ) > 0
+    );
     for path in list_files(&workspace.resolve("task/storage")) {
         // The member count follows the header and the round.
         if path.parent().unwrap().ends_with("watermarks/2")
@@ -323,9 +305,8 @@ fn ledger_and_stores_from_before_a_released_round_are_refused() {
 #[test]
 fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
     let workspace = extract_deployment(&["v1/first-round"], "task");
-    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
     let deletion = "DELETE FROM records WHERE key LIKE 'rounds/1/log/%'";
-    assert!(ledger.unwrap().execute(deletion, []).unwrap() > 0);
+    assert!(edit_ledger(&workspace, deletion) > 0);
     expect_refusal(&workspace, "", 1, "do not confirm that round 1");
     let output = workspace.expect_success("migrate task --abandon-unfinished-rounds");
     assert!(
@@ -335,7 +316,7 @@ fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
 
     let workspace = extract_deployment(&["v1/first-round"], "task");
     empty_directory(&workspace.resolve("task/storage/ledger"));
-    expect_refusal(&workspace, "", 1, "the last version 1 round is unknown");
+    expect_refusal(&workspace, "", 1, "the last round is unknown");
 }
 
 #[test]
@@ -365,14 +346,14 @@ fn ledger_from_before_a_published_round_is_refused_on_separate_hosts() {
         run_etcdctl(&directory, "etcd-0", "del --prefix onesum/rounds/2/log/").is_ok()
     });
     let expected = list_files(&workspace.resolve("ceremony/hosts"));
-    workspace.expect_failure("migrate ceremony", 1, "the last version 1 round is unknown");
+    workspace.expect_failure("migrate ceremony", 1, "the last round is unknown");
     assert_eq!(list_files(&workspace.resolve("ceremony/hosts")), expected);
 }
 
 async fn check_migrated_deployment(archives: &[&str], round_1_sum: Sum) {
     let workspace = extract_deployment(archives, "task");
     workspace.expect_failure("up task", 1, "onesum migrate");
-    migrate_one_host(&workspace);
+    migrate_one_host(&workspace, Rounds::Finished);
     let service = start_service(workspace).await;
     let workspace = &service.workspace;
     assert_result(&service, 1, round_1_sum).await;
@@ -429,14 +410,18 @@ fn restore_old_storage(archives: &[&str]) -> Workspace {
     for name in ENCLAVES {
         fs::remove_file(workspace.resolve(format!("task/{name}/platform.permit"))).unwrap();
     }
-    let (copy, storage) = (extract_deployment(archives, "task"), "task/storage");
-    fs::remove_dir_all(workspace.resolve(storage)).unwrap();
-    fs::rename(copy.resolve(storage), workspace.resolve(storage)).unwrap();
+    replace_storage(&workspace, archives);
     workspace
 }
 
+fn replace_storage(workspace: &Workspace, archives: &[&str]) {
+    let (copy, storage) = (extract_deployment(archives, "task"), "task/storage");
+    fs::remove_dir_all(workspace.resolve(storage)).unwrap();
+    fs::rename(copy.resolve(storage), workspace.resolve(storage)).unwrap();
+}
+
 #[test]
-fn second_migration_of_a_restored_ledger_permits_no_second_ratchet() {
+fn second_migration_of_a_restored_ledger_permits_no_second_genesis() {
     let workspace = restore_old_storage(&FINISHED_LOCAL);
     workspace.expect_success("migrate task");
     assert!(!workspace.resolve("task/enclave-0/platform.permit").exists());
@@ -454,15 +439,13 @@ fn abandoning_the_rounds_of_a_restored_ledger_keeps_the_task() {
 }
 
 #[test]
-fn restored_ledger_of_a_task_that_an_earlier_release_migrated_permits_no_second_ratchet() {
-    let workspace = restore_old_storage(&FINISHED_LOCAL);
-    let path = "task/authority/deployment.toml";
-    workspace.write_file(
-        path,
-        workspace
-            .read_text(path)
-            .replace("version = 2", "version = 1"),
+fn restored_ledger_of_a_task_that_an_earlier_release_migrated_is_refused() {
+    let workspace = extract_deployment(&["v2/migrated"], "task");
+    replace_storage(&workspace, &FINISHED_LOCAL);
+    expect_refusal(
+        &workspace,
+        "--abandon-unfinished-rounds",
+        1,
+        "behind the replicas",
     );
-    workspace.expect_success("migrate task");
-    assert!(!workspace.resolve("task/enclave-0/platform.permit").exists());
 }

@@ -3,35 +3,46 @@
 use std::fs;
 use std::process::Command;
 
+use onesum_client::PreparedUpload;
 use onesum_cluster::PortReservation;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::testing::{Fault, prepare_faulty_submission};
+use onesum_protocol::{ModelDigest, generate_secret};
 
 use super::*;
-use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
+use crate::harness::{FLOOR, empty_directory, find_activate_command};
+use crate::phones::Cohort;
 use crate::support::get_mode;
 
+/// Rounds 1 and 2 are published, and round 3 is open with its model and without receipts.
+const FINISHED_LOCAL: [&str; 2] = ["v2/local", "v2/local-finished"];
+
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_on_sqlite_goes_on_and_is_published() {
+async fn deployment_on_sqlite_continues_after_its_abandoned_round() {
     let workspace = extract_deployment(&["v2/local"], "task");
     workspace.expect_failure("up task", 1, "onesum migrate");
+    expect_refusal(&workspace, "", 1, "round 2 has 1000 receipts");
+    save_device_trust(&workspace);
     let old_trust = workspace.read_trust();
-    migrate_one_host(&workspace);
+    migrate_one_host(&workspace, Rounds::Abandoned);
     let trust = workspace.read_trust();
     assert_eq!((trust.has_models, trust.task), (Some(true), old_trust.task));
     check_migrated_deployment(workspace, LOCAL_ROUND_1_SUM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_on_a_separate_host_goes_on_and_is_published() {
+async fn deployment_on_a_separate_host_continues_after_its_abandoned_round() {
     let workspace = extract_deployment(&["v2/cluster"], "task");
+    save_device_trust(&workspace);
     separate_ceremony(&workspace);
-    migrate_separate_host(&workspace);
+    migrate_separate_host(&workspace, Rounds::Abandoned);
     check_migrated_deployment(workspace, CLUSTER_ROUND_1_SUM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn aggregator_at_an_unknown_address_is_detected_through_the_ledger() {
     let workspace = extract_deployment(&["v2/cluster"], "task");
-    workspace.expect_success("migrate task");
+    workspace.expect_success(ABANDON_COMMAND);
     separate_ceremony(&workspace);
     let path = "ceremony/authority/deployment.toml";
     let closed_ports = PortReservation::acquire().unwrap();
@@ -61,24 +72,36 @@ async fn aggregator_at_an_unknown_address_is_detected_through_the_ledger() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn released_round_is_published() {
+async fn released_round_is_refused_or_abandoned() {
     let workspace = extract_deployment(&["v2/local"], "task-released");
-    workspace.expect_success("migrate task");
-    assert_result(&start_service(workspace).await, 2, ROUND_2_SUM).await;
+    expect_refusal(&workspace, "", 1, "round 2 is the first without an outcome");
+    workspace.expect_success(ABANDON_COMMAND);
+    assert_abandoned(&start_service(workspace).await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deployment_that_was_migrated_before_keeps_both_versions() {
-    let workspace = extract_deployment(&["v2/migrated"], "task");
+async fn open_round_without_receipts_keeps_its_number_and_its_model() {
+    let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     workspace.expect_success("migrate task");
+    let service = start_service(workspace).await;
+    assert_result(&service, 2, ROUND_2_SUM).await;
+    let cohort = fill_round_with_model(&service, 3).await;
+    service.publish_round(&cohort).await;
+    service.run_client_command("audit --from 1 --to 3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_that_was_migrated_before_keeps_all_three_versions() {
+    let workspace = extract_deployment(&["v2/migrated"], "task");
+    workspace.expect_success(ABANDON_COMMAND);
     assert_eq!(workspace.read_trust().has_models, Some(false));
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
-    service.fill_round(4, 997).await;
-    service.run_operator_command("close 4");
-    service.run_client_command("result 4 --wait --output result-4 --receipt receipts/4-0.receipt");
-    assert!(service.workspace.resolve("result-4/sum.npy").exists());
-    service.run_client_command("audit --from 1 --to 4");
+    assert_abandoned(&service, 4);
+    service
+        .publish_round(&service.fill_round(GAP_END, FLOOR).await)
+        .await;
+    service.run_client_command(&format!("audit --from 1 --to {GAP_END}"));
 }
 
 /// That release counted no revoke commands, in the ledger or in a backup.
@@ -88,14 +111,13 @@ async fn restore_needs_the_revocations_from_before_the_migration() {
         let workspace = extract_deployment(&["v2/local"], "task");
         let ledger_directory = workspace.resolve("task/storage/ledger");
         if !is_backup_complete {
-            let ledger = rusqlite::Connection::open(ledger_directory.join("ledger.sqlite"));
             let key = format!("revoked/{}", "ab".repeat(16));
-            (ledger
-                .unwrap()
-                .execute("INSERT INTO records VALUES (?, 1, x'')", [key]))
-            .unwrap();
+            edit_ledger(
+                &workspace,
+                &format!("INSERT INTO records VALUES ('{key}', 1, x'')"),
+            );
         }
-        workspace.expect_success("migrate task");
+        workspace.expect_success(ABANDON_COMMAND);
         let mut service = start_service(workspace).await;
         service.kill_nodes(&AGGREGATORS);
         empty_directory(&ledger_directory);
@@ -126,7 +148,7 @@ fn version_1_round_that_the_old_migration_left_open_is_refused() {
 fn has_models_is_inferred_or_required_and_can_be_changed() {
     let workspace = extract_deployment(&["v2/schema"], "task");
     for (options, expected) in [("", false), ("--models", true), ("", true)] {
-        workspace.expect_success(&format!("migrate task {options}"));
+        workspace.expect_success(&format!("{ABANDON_COMMAND} {options}"));
         assert_eq!(workspace.read_trust().has_models, Some(expected));
     }
     let workspace = extract_deployment(&["v2/local"], "task-unused");
@@ -135,25 +157,16 @@ fn has_models_is_inferred_or_required_and_can_be_changed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn models_cannot_be_turned_off_while_an_unclosed_round_has_one() {
-    let workspace = extract_deployment(&["v2/local"], "task");
+    let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     expect_refusal(&workspace, "--no-models", 1, "up to round 3");
     workspace.expect_success("migrate task");
-    for round in [2, 3] {
-        expect_refusal(&workspace, "--no-models", 1, "up to round 3");
-        let _replicas = ENCLAVES.map(|name| {
-            spawn_command(
-                &workspace,
-                &format!("enclave --config task/{name}/config.toml"),
-            )
-        });
-        wait_until("the round is closed", || {
-            let mut command = workspace.build_command(&format!("close {round} {CONFIG_ARGUMENT}"));
-            command.output().unwrap().status.success()
-        });
-    }
+    expect_refusal(&workspace, "--no-models", 1, "up to round 3");
+    let mut service = start_service(workspace).await;
+    service.run_operator_command("close 3");
+    service.wait_for_outcome(3).await;
+    let workspace = service.stop();
     workspace.expect_success("migrate task --no-models");
     let service = start_service(workspace).await;
-    assert_result(&service, 2, ROUND_2_SUM).await;
     service.fill_round(4, 1).await;
 }
 
@@ -168,22 +181,16 @@ fn successor_of_an_unmigrated_task_must_state_whether_it_has_models() {
 #[test]
 fn a_task_with_a_version_1_schema_is_told_to_move_to_a_new_task() {
     for (fixture, has_schema) in [("v2/schema", true), ("v2/local", false)] {
-        let output = extract_deployment(&[fixture], "task").expect_success("migrate task");
+        let output = extract_deployment(&[fixture], "task").expect_success(ABANDON_COMMAND);
         let has_instruction = output.contains("onesum init NEW_DIR --from DIR --schema");
         assert_eq!(has_instruction, has_schema, "{output}");
     }
 }
 
-/// The parser of release 0.2.0 refuses `has_models`.
 #[test]
-fn enclave_binary_can_be_staged_but_not_activated_before_the_migration() {
+fn migration_makes_the_trust_file_private() {
     let workspace = extract_deployment(&["v2/local"], "task");
-    workspace.expect_success("upgrade-enclave task");
-    workspace.expect_failure("upgrade-enclave task --activate", 1, "onesum migrate");
-    let staged_text = workspace.read_text("task/trust.toml");
-    assert!(!staged_text.contains("has_models"), "{staged_text}");
-
-    workspace.expect_success("migrate task");
+    workspace.expect_success(ABANDON_COMMAND);
     assert_eq!(get_mode(&workspace.resolve("task/trust.toml")), 0o600);
 }
 
@@ -194,16 +201,16 @@ fn migration_resumes_after_a_crash_and_is_then_a_no_op() {
     // A directory at a file's path stops the command at that file.
     let path = workspace.resolve("task").join(name);
     fs::create_dir(&path).unwrap();
-    workspace.expect_failure("migrate task", 1, name);
+    workspace.expect_failure(ABANDON_COMMAND, 1, name);
     fs::remove_dir(&path).unwrap();
     workspace.expect_failure("up task", 1, "onesum migrate");
 
-    workspace.expect_success("migrate task");
+    workspace.expect_success(ABANDON_COMMAND);
     assert!(path.is_file());
     let migrated = hash_files(&workspace);
     assert!(
         workspace
-            .expect_success("migrate task")
+            .expect_success(ABANDON_COMMAND)
             .contains("up to date")
     );
     assert_eq!(hash_files(&workspace), migrated);
@@ -224,7 +231,7 @@ fn enclave_binary_of_another_release_is_refused_before_any_write() {
     );
     // No earlier release names itself in its binary.
     workspace.write_file("onesum-enclave", "an enclave of release 0.2.0");
-    for arguments in ["migrate task", "upgrade-enclave task", "init new-task"] {
+    for arguments in [ABANDON_COMMAND, "init new-task"] {
         let mut command = Command::new(workspace.resolve("onesum"));
         command
             .args(arguments.split(' '))
@@ -241,62 +248,88 @@ fn enclave_binary_of_another_release_is_refused_before_any_write() {
     assert!(!workspace.resolve("new-task").exists());
 }
 
-/// Round 2 has 1,000 receipts, and rounds 2 and 3 have models.
+/// Gives 1,000 new devices a receipt in round `number`, whose model is `models/3`.
+async fn fill_round_with_model(service: &Service, number: u64) -> Cohort {
+    let model = fs::read(service.workspace.resolve("models/3")).unwrap();
+    let round = service.wait_for_round(number).await.round;
+    let mut cohort = Cohort::new(round.with_model(ModelDigest::hash_model(&model)));
+    let phones = service.prepare_phones(&cohort.round, FLOOR);
+    cohort.upload_all(&service.build_client(), &phones).await;
+    cohort
+}
+
+/// Round 2 had 1,000 receipts.
 async fn check_migrated_deployment(workspace: Workspace, round_1_sum: Sum) {
     let service = start_service(workspace).await;
     let workspace = &service.workspace;
     workspace
         .expect_success("verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt");
     assert_result(&service, 1, round_1_sum).await;
-    assert_revocation(&service, "--model models/2");
-    let format_submit = |device, update, round| {
-        let command = format_submit_command(&service, device, update);
-        format!("{command} --model models/{round} --round {round}")
-    };
-    workspace.expect_success(&format_submit("unused", "3-0", 2));
-    service.run_operator_command("close 2");
-    let expected: Sum = std::array::from_fn(|index| ROUND_2_SUM[index] + UNUSED_UPDATE[index]);
-    assert_result(&service, 2, expected).await;
+    assert_abandoned(&service, 2);
+    assign_model(&service, "models/3", GAP_END);
+    let cohort = fill_round_with_model(&service, GAP_END).await;
+    assert_revocation(&service, "--model models/3");
+    let command = format_submit_command(&service, "0", "2-0");
+    workspace.expect_failure(
+        &format!("{command} --model models/3"),
+        1,
+        "already submitted to round 2",
+    );
+    run_device_command(
+        &service,
+        "submit updates/3-0.npy --device devices/0.json --receipt new.receipt --model models/3",
+    );
 
-    workspace.expect_failure(&format_submit("0", "2-0", 3), 1, "already saved in round 2");
-    workspace.expect_success(&format_submit("0", "3-0", 3));
-    service.run_client_command("audit --from 1 --to 2");
+    // This task has no norm bound, so under release 0.2.0 such uploads could wrap a coordinate.
+    for device in service.enroll_devices(40) {
+        let submission = prepare_faulty_submission(
+            &cohort.round,
+            &device,
+            &[i32::MAX; 4],
+            &generate_secret(),
+            Fault::OversizedNorm,
+        );
+        let upload = PreparedUpload::from_submission(&cohort.round, submission.unwrap());
+        let error = service.build_client().upload(&upload).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::InvalidUpload));
+    }
+
+    service.run_operator_command(&format!("close {GAP_END}"));
+    run_device_command(
+        &service,
+        &format!("result {GAP_END} --wait --output result --receipt new.receipt"),
+    );
+    let expected: Sum = std::array::from_fn(|index| cohort.sum[index] + UNUSED_UPDATE[index]);
+    assert_eq!(read_sum(workspace, "result"), expected);
+    run_device_command(&service, &format!("audit --from 1 --to {GAP_END}"));
     let output = service.run_operator_command("backup backup");
-    assert!(output.contains("last round: 2\n"), "{output}");
+    assert!(
+        output.contains(&format!("last round: {GAP_END}\n")),
+        "{output}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
     let workspace = extract_deployment(&["v2/local"], "task");
-    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
-    let deletion = (ledger.unwrap()).execute("DELETE FROM records WHERE key LIKE 'revoked/%'", []);
-    assert_eq!(deletion.unwrap(), 1);
-    workspace.expect_success("migrate task");
-    let service = start_replicas(workspace).await;
+    assert_eq!(
+        edit_ledger(&workspace, "DELETE FROM records WHERE key LIKE 'revoked/%'"),
+        1
+    );
+    workspace.expect_success(ABANDON_COMMAND);
+    let service = start_service(workspace).await;
     service.expect_operator_failure("backup backup", "revo");
 }
 
-/// Returns the open round after the migration of a ledger that has lost the members of round 2.
-async fn start_on_restored_ledger(is_old_key_retired: bool) -> u64 {
+/// The replicas of that release know of no receipt, but the stores' watermarks show them.
+#[test]
+fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
     let workspace = extract_deployment(&["v2/local"], "task");
-    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
-    let deletion = (ledger.unwrap()).execute("DELETE FROM records WHERE key LIKE 'rounds/2/%'", []);
-    assert!(deletion.unwrap() > 1);
-    workspace.expect_success("migrate task");
-    workspace.expect_success("rotate-receipt-key task");
-    workspace.expect_success("rotate-receipt-key task --activate");
-    if is_old_key_retired {
-        let mut trust = workspace.read_trust();
-        trust.receipt_keys.remove(0);
-        workspace.write_file("task/trust.toml", trust.to_toml());
-    }
-    let service = start_service(workspace).await;
-    let open_round = service.build_client().fetch_open_round().await;
-    open_round.unwrap().round.number().0
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn retired_receipt_key_hides_no_restore_from_before_the_migration() {
-    assert_eq!(start_on_restored_ledger(false).await, 3);
-    assert_eq!(start_on_restored_ledger(true).await, 3);
+    assert!(
+        edit_ledger(
+            &workspace,
+            "DELETE FROM records WHERE key LIKE 'rounds/2/%'"
+        ) > 1
+    );
+    expect_refusal(&workspace, "", 1, "do not confirm that round 2");
 }

@@ -1,47 +1,62 @@
 //! Deployments of both builds of release 0.3.0.
 
-use onesum_protocol::RoundNumber;
+use onesum_protocol::AbortReason;
 
 use super::*;
 use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_of_the_first_build_goes_on_and_is_published() {
+async fn open_round_of_the_first_build_becomes_a_gap() {
     let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
-    stage_enclave_binary(&workspace, "task");
-    migrate_one_host(&workspace);
-    check_migrated_deployment(workspace, 2).await;
+    expect_refusal(&workspace, "", 1, "round 2 has 1000 receipts");
+    save_device_trust(&workspace);
+    migrate_one_host(&workspace, Rounds::Abandoned);
+    check_migrated_deployment(workspace, 2, GAP_END).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_after_a_recovery_goes_on_and_is_published() {
+async fn open_round_after_a_recovery_becomes_a_gap() {
     let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
-    stage_enclave_binary(&workspace, "task");
-    migrate_one_host(&workspace);
+    expect_refusal(&workspace, "", 1, "round 1000001 has 1000 receipts");
+    save_device_trust(&workspace);
+    migrate_one_host(&workspace, Rounds::Abandoned);
     let output = workspace.expect_success("migrate task");
     assert!(!output.contains("aborted"), "{output}");
-    check_migrated_deployment(workspace, 1_000_001).await;
+    check_migrated_deployment(workspace, 1_000_001, 2_000_001).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_on_a_separate_host_goes_on_and_is_published() {
+async fn open_round_on_a_separate_host_becomes_a_gap() {
     let workspace = extract_deployment(&["v3/dcf348c-cluster"], "task");
     separate_ceremony(&workspace);
-    stage_enclave_binary(&workspace, "ceremony");
-    migrate_separate_host(&workspace);
-    check_migrated_deployment(workspace, 2).await;
+    save_device_trust(&workspace);
+    migrate_separate_host(&workspace, Rounds::Abandoned);
+    check_migrated_deployment(workspace, 2, GAP_END).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finished_rounds_after_a_recovery_continue_without_a_gap() {
+    let workspace = extract_deployment(&["v3/dcf348c-recovered", "v3/dcf348c-finished"], "task");
+    save_device_trust(&workspace);
+    migrate_one_host(&workspace, Rounds::Finished);
+    let service = start_on_adopted_ledger(workspace).await;
+    let [_, sum]: [Vec<i64>; 2] =
+        serde_json::from_str(&service.workspace.read_text("sums.json")).unwrap();
+    assert_result(&service, 1_000_001, sum).await;
+    check_next_round(&service, 1_000_002).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_of_each_build_restores_results_and_revocations() {
     for fixture in ["v3/73a71b8-local", "v3/dcf348c-recovered"] {
         let workspace = extract_deployment(&[fixture], "task");
-        workspace.expect_success("migrate task");
-        empty_directory(&workspace.resolve("task/storage"));
-        let mut service = start_replicas(workspace).await;
+        workspace.expect_success(ABANDON_COMMAND);
+        let mut service = start_on_adopted_ledger(workspace).await;
+        service.kill_nodes(&AGGREGATORS);
+        empty_directory(&service.workspace.resolve("task/storage"));
         service.replace_storage("restore backup");
         service.start_nodes().await;
-        assert_result(&service, 1, read_expected_sum(&service.workspace, 0)).await;
+        assert_result(&service, 1, read_expected_sum(&service.workspace)).await;
         assert_eq!(
             service.run_operator_command("revoke --list"),
             service.workspace.read_text("revoked-id.txt")
@@ -51,26 +66,24 @@ async fn backup_of_each_build_restores_results_and_revocations() {
 
 /// Its files equal those of a task that has lost every disk, so it must not begin with round 1.
 #[tokio::test(flavor = "multi_thread")]
-async fn deployment_without_data_continues_after_a_recovery() {
+async fn deployment_without_data_continues_after_a_gap() {
     let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
     empty_directory(&workspace.resolve("task/storage"));
     for name in ENCLAVES {
         empty_directory(&workspace.resolve(format!("task/{name}/data")));
     }
     let output = workspace.expect_success("migrate task --no-models");
-    assert!(output.contains("onesum recover"), "{output}");
-    workspace.expect_success("recover task");
-    start_service(workspace)
-        .await
-        .fill_round(1_000_001, 1)
-        .await;
+    assert!(
+        output.contains("rounds from 1 count as aborted"),
+        "{output}"
+    );
+    start_service(workspace).await.fill_round(GAP_END, 1).await;
 }
 
 /// So an operator who installs this release on one host can still go back.
 #[test]
 fn programs_refuse_an_unmigrated_deployment_before_they_write() {
     let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
-    workspace.expect_success("upgrade-enclave task");
     let commands = [
         &format!("close 1000001 {CONFIG_ARGUMENT}"),
         "enclave --config task/enclave-0/config.toml",
@@ -97,7 +110,7 @@ pub fn assert_commands_are_refused(workspace: &Workspace, extra_commands: &[&str
         &format!("repair {CONFIG_ARGUMENT}"),
         &format!("confirm {CONFIG_ARGUMENT}"),
         &format!("aggregator {CONFIG_ARGUMENT}"),
-        "upgrade-enclave task --activate",
+        "upgrade-enclave task",
         "rotate-receipt-key task",
         "rotate-receipt-key task --activate",
         "add-aggregator task",
@@ -128,8 +141,8 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     assert_eq!(read_versions(), (2, 1));
     let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
     let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
-    workspace.expect_success("migrate task");
-    assert_eq!(read_versions(), (6, 5));
+    workspace.expect_success(ABANDON_COMMAND);
+    assert_eq!(read_versions(), (7, 5));
 
     // As after a crash before the last write, or after the restore of an old snapshot.
     let migrated = hash_files(&workspace);
@@ -140,17 +153,22 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     for expected in ["Start every node", "up to date"] {
         let output = workspace.expect_success("migrate task");
         assert!(output.contains(expected), "{output}");
-        assert_eq!(read_versions(), (6, 5));
+        assert_eq!(read_versions(), (7, 5));
         assert_eq!(hash_files(&workspace), migrated);
     }
 }
 
-/// Runs the first step of an upgrade, and keeps the trust file that devices then get.
-pub fn stage_enclave_binary(workspace: &Workspace, directory: &str) {
-    let output = workspace.expect_success(&format!("upgrade-enclave {directory}"));
-    assert!(output.contains("onesum migrate"), "{output}");
-    let text = workspace.read_text(&format!("{directory}/trust.toml"));
-    workspace.write_file("device-trust.toml", text);
+/// The replicas' watermarks show the receipts.
+#[test]
+fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
+    let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
+    assert!(
+        edit_ledger(
+            &workspace,
+            "DELETE FROM records WHERE key LIKE 'rounds/2/%'"
+        ) > 1
+    );
+    expect_refusal(&workspace, "", 1, "do not confirm that round 2");
 }
 
 fn read_ledger_records(workspace: &Workspace) -> BTreeMap<String, Vec<u8>> {
@@ -163,10 +181,10 @@ fn read_ledger_records(workspace: &Workspace) -> BTreeMap<String, Vec<u8>> {
     rows.unwrap().map(Result::unwrap).collect()
 }
 
-/// Returns the sum of one round's 1,000 regular updates and of `updates/3-0.npy`.
-fn read_expected_sum(workspace: &Workspace, round_index: usize) -> Vec<i64> {
+/// Returns the sum of round 1's 1,000 regular updates and of `updates/3-0.npy`.
+fn read_expected_sum(workspace: &Workspace) -> Vec<i64> {
     let sums: [Vec<i64>; 2] = serde_json::from_str(&workspace.read_text("sums.json")).unwrap();
-    let sum = &sums[round_index];
+    let sum = &sums[0];
     let update = npy::read_sum(&workspace.resolve("updates/3-0.npy"), sum.len()).unwrap();
     (sum.iter().zip(update).map(|(left, right)| left + right)).collect()
 }
@@ -198,37 +216,37 @@ pub async fn start_on_adopted_ledger(workspace: Workspace) -> Service {
     service
 }
 
-/// `open_round` has 1,000 receipts.
-async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
-    assert_eq!(
-        workspace.read_text("task/trust.toml"),
-        workspace.read_text("device-trust.toml")
-    );
+/// `abandoned_round` had 1,000 receipts.
+async fn check_migrated_deployment(workspace: Workspace, abandoned_round: u64, first_round: u64) {
     let service = start_on_adopted_ledger(workspace).await;
     let workspace = &service.workspace;
     workspace.expect_success(
         "verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",
     );
-    assert_result(&service, 1, read_expected_sum(workspace, 0)).await;
-    assert_revocation(&service, "--model models/2");
-    let new_measurement = workspace.read_trust().measurements[1];
-    service.wait_for_attestation(new_measurement).await;
-    let command = format_submit_command(&service, "unused", "3-0");
-    workspace.expect_success(&format!("{command} --model models/2"));
-    service.run_operator_command(&format!("close {open_round}"));
-    assert_result(&service, open_round, read_expected_sum(workspace, 1)).await;
+    assert_result(&service, 1, read_expected_sum(workspace)).await;
+    assert_abandoned(&service, abandoned_round);
+    check_next_round(&service, first_round).await;
+}
 
-    let next_round = RoundNumber(open_round).next();
-    service.run_client_command(&format!(
-        "set-model models/1 --round {next_round} --trainer-key task/authority/trainer.key"
-    ));
-    service.run_client_command(&format!(
-        "submit mean.safetensors --schema schema.json --model models/1 --round {next_round} --device devices/0.json --receipt next.receipt"
-    ));
-    service.run_client_command(&format!("audit --from 1 --to {open_round}"));
+/// Finishes the first round after the migration with one member, and audits the whole task.
+async fn check_next_round(service: &Service, first_round: u64) {
+    assign_model(service, "models/1", first_round);
+    assert_revocation(service, "--model models/1");
+    run_device_command(
+        service,
+        "submit mean.safetensors --schema schema.json --model models/1 --device devices/0.json --receipt next.receipt",
+    );
+    service.run_operator_command(&format!("close {first_round}"));
+    assert_eq!(
+        service
+            .expect_abort(first_round, AbortReason::TooFewMembers)
+            .await,
+        1
+    );
+    run_device_command(service, &format!("audit --from 1 --to {first_round}"));
     let output = service.run_operator_command("backup backup");
     assert!(
-        output.contains(&format!("last round: {open_round}\n")),
+        output.contains(&format!("last round: {first_round}\n")),
         "{output}"
     );
 }

@@ -7,14 +7,15 @@ use onesum_storage::{ClusterMap, StoreId, VolumeOpener};
 use onesum_testing::wait_until_async;
 
 use super::release_0_3::{
-    activate_extracted_ledger, assert_commands_are_refused, stage_enclave_binary,
+    activate_extracted_ledger, assert_commands_are_refused, start_on_adopted_ledger,
 };
 use super::release_0_4_early::compute_sum;
 use super::*;
-use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
+use crate::harness::{CONFIG_ARGUMENT, FLOOR, empty_directory, find_activate_command};
 use crate::s3::start_minio;
 
-/// An extracted `v6/NAME`, on the ports on which it ran.
+/// An extracted `v6/NAME`, on the ports on which it ran, after release 0.4.0 has published its open round.
+/// The state before that is under `unfinished/`.
 struct Fixture {
     supervisors: Vec<ChildGuard>,
     workspace: Workspace,
@@ -27,11 +28,19 @@ impl Fixture {
     fn extract(name: &str) -> Self {
         let workspace = Workspace::new();
         extract_fixture(&format!("v6/{name}"), &workspace.resolve(""));
-        let spec = workspace.read_text("task/authority/deployment.toml");
-        let base_port = spec.parse::<toml::Table>().unwrap()["topology"]["base_port"].as_integer();
+        fs::create_dir(workspace.resolve("unfinished")).unwrap();
+        for entry in fs::read_dir(workspace.resolve("finished")).unwrap() {
+            let name = entry.unwrap().file_name();
+            let [current, unfinished, finished] =
+                ["", "unfinished", "finished"].map(|parent| workspace.resolve(parent).join(&name));
+            fs::rename(&current, unfinished).unwrap();
+            fs::rename(finished, current).unwrap();
+        }
+        save_device_trust(&workspace);
+        let base_port = read_base_port(&workspace.resolve("task"));
         let mut ports = None;
         wait_until("the fixture's ports are free", || {
-            ports = PortReservation::acquire_at(base_port.unwrap() as u16);
+            ports = PortReservation::acquire_at(base_port);
             ports.is_some()
         });
         let fixture = Self {
@@ -101,11 +110,12 @@ impl Fixture {
         let manifest = (self.workspace).read_text(&format!("{}/nodes.toml", self.hosts[0]));
         let manifest: toml::Table = manifest.parse().unwrap();
         let url = manifest["node"][0]["url"].as_str().unwrap();
-        (self.workspace).expect_success(&format!("{command} --trust task/trust.toml --url {url}"));
+        (self.workspace)
+            .expect_success(&format!("{command} --trust device-trust.toml --url {url}"));
     }
 
-    /// Checks the stored data, and publishes `open_round` with the receipts from before the upgrade.
-    fn check_service(&self, open_round: u64) {
+    /// Checks the stored data up to `last_round`, and finishes the next round with one member.
+    fn check_service(&self, last_round: u64) {
         let workspace = &self.workspace;
         self.wait_for_hosts();
         self.run_operator_command("confirm");
@@ -119,9 +129,8 @@ impl Fixture {
             self.run_operator_command("revoke --list"),
             workspace.read_text("revoked-id.txt")
         );
-        self.run_operator_command(&format!("close {open_round}"));
         let read_bundle = |name| fs::read(workspace.resolve(name).join("sum.npy")).unwrap();
-        for (round, expected) in [(1, "bundle"), (open_round, "bundle-finished")] {
+        for (round, expected) in [(1, "bundle"), (last_round, "bundle-finished")] {
             self.run_client_command(&format!(
                 "result {round} --wait --output result --receipt receipts/{round}-0.receipt --device devices/0.json"
             ));
@@ -137,7 +146,9 @@ impl Fixture {
         self.run_client_command(&format!(
             "submit updates/{update} --device devices/0.json --receipt next.receipt"
         ));
-        self.run_client_command(&format!("audit --from 1 --to {open_round}"));
+        let next_round = last_round + 1;
+        self.run_operator_command(&format!("close {next_round}"));
+        self.run_client_command(&format!("audit --wait --from 1 --to {next_round}"));
         self.run_operator_command("repair");
     }
 }
@@ -179,34 +190,82 @@ pub const LOCAL_MAP: [&str; 4] = [
 ];
 
 #[test]
-fn open_round_goes_on_in_directories() {
+fn rounds_continue_in_directories() {
     let mut fixture = Fixture::extract("local");
     let workspace = &fixture.workspace;
-    stage_enclave_binary(workspace, "task");
-    assert_commands_are_refused(workspace, &[&format!("close 3 {CONFIG_ARGUMENT}")]);
-    migrate_one_host(workspace);
+    assert_commands_are_refused(workspace, &[&format!("close 4 {CONFIG_ARGUMENT}")]);
+    migrate_one_host(workspace, Rounds::Finished);
     assert_eq!(describe_map(workspace), LOCAL_MAP);
-    assert_eq!(
-        workspace.read_text("task/trust.toml"),
-        workspace.read_text("device-trust.toml")
-    );
     fixture.start_on_copied_ledger();
     fixture.check_service(3);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn next_round_is_published_in_the_same_outcome_chain() {
+    let workspace = extract_finished_deployment();
+    save_device_trust(&workspace);
+    let output = workspace.expect_success("migrate task");
+    assert!(
+        output.contains("continue in round 4,") && !output.contains("aborted"),
+        "{output}"
+    );
+    let service = start_on_adopted_ledger(workspace).await;
+    service
+        .publish_round(&service.fill_round(4, FLOOR).await)
+        .await;
+    run_device_command(&service, "audit --from 1 --to 4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn round_with_receipts_is_refused_or_abandoned() {
+    let workspace = extract_deployment(&["v6/local"], "task");
+    save_device_trust(&workspace);
+    expect_refusal(&workspace, "", 1, "round 3 has 1000 receipts");
+    migrate_one_host(&workspace, Rounds::Abandoned);
+    let service = start_on_adopted_ledger(workspace).await;
+    assert_result(
+        &service,
+        1,
+        compute_sum(1, [1, 0, i32::MAX.into(), i32::MIN.into()], 2),
+    )
+    .await;
+    assert_abandoned(&service, 3);
+    run_device_command(
+        &service,
+        &format!(
+            "submit updates/4-0.npy --round {GAP_END} --device devices/0.json --receipt next.receipt"
+        ),
+    );
+}
+
 #[test]
-fn open_round_goes_on_after_a_recovery() {
+fn ledger_from_before_the_last_outcome_is_refused() {
+    let workspace = extract_finished_deployment();
+    let earlier = extract_deployment(&["v6/local"], "task");
+    let path = "task/storage/ledger";
+    fs::remove_dir_all(workspace.resolve(path)).unwrap();
+    fs::rename(earlier.resolve(path), workspace.resolve(path)).unwrap();
+    expect_refusal(
+        &workspace,
+        "--abandon-unfinished-rounds",
+        1,
+        "behind the replicas",
+    );
+}
+
+#[test]
+fn rounds_continue_after_a_recovery() {
     let mut fixture = Fixture::extract("recovered");
-    migrate_one_host(&fixture.workspace);
+    migrate_one_host(&fixture.workspace, Rounds::Finished);
     fixture.start_on_copied_ledger();
     fixture.check_service(1_000_001);
 }
 
 /// The ledger keeps its id, so the first start replaces the replicas' old mark without an operator.
 #[test]
-fn open_round_goes_on_with_added_draining_removed_and_moved_stores() {
+fn rounds_continue_with_added_draining_removed_and_moved_stores() {
     let mut fixture = Fixture::extract("stores");
-    migrate_one_host(&fixture.workspace);
+    migrate_one_host(&fixture.workspace, Rounds::Finished);
     let expected = [
         "version 4, 3600 s, 600 rounds, then store-6",
         "store-0 https://127.0.0.1:16135 store-0 archive Active",
@@ -222,7 +281,7 @@ fn open_round_goes_on_with_added_draining_removed_and_moved_stores() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_round_goes_on_in_a_bucket() {
+async fn rounds_continue_in_a_bucket() {
     let mut fixture = Fixture::extract("bucket");
     let workspace = &fixture.workspace;
     let (_minio, config, address) = start_minio(workspace);
@@ -248,13 +307,18 @@ async fn open_round_goes_on_in_a_bucket() {
     }
     // The extracted ledger is a copy, and its original could be in service on the same bucket.
     expect_refusal(workspace, "", 1, "bound to another ledger");
-    migrate_with_crashes(workspace, "task", &[(StoreId(0), address)]);
+    migrate_with_crashes(
+        workspace,
+        "task",
+        &[(StoreId(0), address)],
+        Rounds::Finished,
+    );
     fixture.start_on_copied_ledger();
     fixture.check_service(3);
 }
 
 #[test]
-fn open_round_goes_on_on_separate_hosts() {
+fn rounds_continue_on_separate_hosts() {
     let mut fixture = Fixture::extract("hosts");
     let workspace = &fixture.workspace;
     let start_nodes = |host: &String| start_storage_nodes(workspace, host);
@@ -275,7 +339,7 @@ fn open_round_goes_on_on_separate_hosts() {
     // The ledger shows the retention of aggregator-1, whose file is converted by a later run.
     copy_config("aggregator-0");
     copy_config("aggregator-2");
-    migrate_with_crashes(workspace, "task", &[]);
+    migrate_with_crashes(workspace, "task", &[], Rounds::Finished);
     copy_config("aggregator-1");
     let output = workspace.expect_success("migrate task");
     assert!(
@@ -317,7 +381,7 @@ fn unmounted_store_keeps_its_data_and_joins_through_set_store() {
     // An unlabelled copy of another store, or of one that has its label, does not pass for it.
     copy_directory(
         &fixture.workspace,
-        "finished/task/storage/blobs-0",
+        "unfinished/task/storage/blobs-0",
         "task/storage/copy",
     );
     for (name, expected) in [("store-1", "bound as store-0"), ("store-0", "no label")] {
@@ -367,8 +431,6 @@ fn deployment_that_never_ran_is_formatted() {
     fs::remove_dir_all(workspace.resolve("task")).unwrap();
     fs::rename(workspace.resolve("unused/task"), workspace.resolve("task")).unwrap();
     workspace.expect_success("migrate task");
-    // The extracted permits are copies.
-    workspace.expect_success("recover task");
     fixture.start_hosts();
     fixture.wait_for_hosts();
     fixture.run_client_command(
@@ -380,13 +442,7 @@ fn deployment_that_never_ran_is_formatted() {
 #[test]
 fn ledger_from_before_the_upgrade_is_migrated_again() {
     let mut fixture = Fixture::extract("local");
-    for (old, new) in [("task", "earlier"), ("finished/task", "task")] {
-        fs::rename(
-            fixture.workspace.resolve(old),
-            fixture.workspace.resolve(new),
-        )
-        .unwrap();
-    }
+    copy_directory(&fixture.workspace, "task/storage/ledger", "earlier");
     fixture.workspace.expect_success("migrate task");
     fixture.start_on_copied_ledger();
     fixture.wait_for_hosts();
@@ -400,7 +456,7 @@ fn ledger_from_before_the_upgrade_is_migrated_again() {
     });
     fs::remove_file(workspace.resolve("task/processes.json")).unwrap();
     empty_directory(&workspace.resolve("task/storage/ledger"));
-    copy_directory(workspace, "earlier/storage/ledger", "task/storage/ledger");
+    copy_directory(workspace, "earlier", "task/storage/ledger");
     let output = workspace.expect_success("migrate task");
     assert!(output.contains("migrated the ledger"), "{output}");
     fixture.start_on_copied_ledger();
