@@ -178,10 +178,10 @@ def verify_receipt(trust: Trust, outcome: Outcome, document: bytes) -> Receipt:
     task = trust.task.get_round_task(receipt.round)
     require(receipt.task_digest == task.digest, "receipt_task", "it is for another task")
     require(
-        receipt.signer in trust.receipt_keys
+        receipt.signer in trust.list_receipt_keys(receipt.round)
         and is_valid_signature(receipt.signer, receipt.digest, receipt.signature),
         "receipt_signature",
-        "none of the trust file's receipt_keys signed the receipt",
+        "none of its round's receipt keys signed the receipt",
     )
     require(
         receipt.round == outcome.descriptor.round,

@@ -7,13 +7,13 @@ from .codec import Reader, decode_document
 from .ed25519 import is_strong_key
 from .epochs import SignedEpoch, read_epochs, verify_epochs
 from .errors import require
+from .policy import SignedPolicy, read_policy, verify_policy
 from .task import Boundary, Epoch, Link, LinkKind, Roster, Task
 from .trust import OWNER_COUNT, REPLICA_COUNTS, Trust
-from .votes import Vote, compute_quorum_size, read_votes, verify_votes
+from .votes import OWNER_THRESHOLD, Vote, compute_quorum_size, read_votes, verify_votes
 
 MAX_TASK_COUNT = 64
 MAX_MEASUREMENT_COUNT = 16
-OWNER_THRESHOLD = 2
 
 
 @dataclass(frozen=True)
@@ -36,6 +36,7 @@ class Chain:
 
     epochs: list[SignedEpoch]
     links: list[SignedLink]
+    policy: SignedPolicy | None = None
 
 
 def decode_chain(document: bytes) -> Chain:
@@ -49,20 +50,25 @@ def decode_chain(document: bytes) -> Chain:
 
 def read_chain(reader: Reader) -> Chain:
     """Reads an `EpochChain`."""
-    if reader.read_tag("chain tag", 2) == 0:
+    tag = reader.read_tag("chain tag", 3)
+    if tag == 0:
         return Chain(read_epochs(reader), [])
-    return Chain([], reader.read_list(lambda: _read_signed_link(reader)))
+    links = reader.read_list(lambda: _read_signed_link(reader))
+    return Chain([], links, read_policy(reader) if tag == 2 else None)
 
 
 def verify_chain(trust: Trust, chain: Chain) -> Trust:
     """Returns the trust file `trust` with the task at the end of `chain`."""
     if not chain.links:
+        require(chain.policy is None, "policy", "the chain has a policy, but no link")
         return verify_epochs(trust, chain.epochs)
     file_task, genesis = trust.task, chain.links[0]
     previous = None
     for number, signed in enumerate(chain.links):
         _verify_link(trust, previous, signed, f"link {number}")
         previous = signed.link
+    if chain.policy:
+        verify_policy(chain.policy, [signed.link for signed in chain.links])
     require(
         file_task.version > 1
         and genesis.spec_digests[:1] == [file_task.spec_digest]
@@ -73,7 +79,7 @@ def verify_chain(trust: Trust, chain: Chain) -> Trust:
     task = verify_epochs(trust, genesis.earlier_epochs).task
     for signed in chain.links:
         task = _append_link(task, signed.link, file_task.digest)
-    return replace(trust, task=task)
+    return replace(trust, task=task, policy=chain.policy)
 
 
 def _append_link(task: Task, link: Link, task_id: bytes) -> Task:

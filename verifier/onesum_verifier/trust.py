@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from .ed25519 import is_strong_key
 from .errors import VerificationError, require
 from .layout_v2 import MAX_SLOT_BITS, Parameters, compute_max_norm
+from .policy import SignedPolicy
 from .task import MIN_MEMBER_COUNT, Floats, Task
 
 MAX_MEMBER_COUNT = 500_000
@@ -30,6 +31,14 @@ class Trust:
     url_key: bytes
     owner_keys: list[bytes]
     trainer_keys: list[bytes]
+    # That of the verified chain.
+    policy: SignedPolicy | None = None
+
+    def list_receipt_keys(self, round_number: int) -> list[bytes]:
+        """Lists the keys whose receipts count in a round."""
+        if self.policy is None:
+            return self.receipt_keys
+        return self.policy.list_receipt_keys(self.task.task_id, round_number)
 
 
 def parse_trust(content: bytes) -> Trust:

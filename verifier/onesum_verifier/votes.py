@@ -6,6 +6,8 @@ from .codec import Reader
 from .ed25519 import is_valid_signature
 from .errors import require
 
+OWNER_THRESHOLD = 2
+
 # A signer's index and its signature.
 Vote = tuple[int, bytes]
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     AnnouncementError, Certificate, ChainError, Descriptor, Digest, Document, EpochError, Hashable,
-    LinkChain, Outcome, ReplicaSet, RosterError, RoundKey, RoundPublicKey, SignedLink, TaskId,
-    Trust, TrustAnchor, Vote, VoteError, verify_votes,
+    LinkChain, Outcome, PolicyError, ReplicaSet, RosterError, RoundKey, RoundPublicKey, SignedLink,
+    TaskId, Trust, TrustAnchor, Vote, VoteError, verify_votes,
 };
 
 use crate::LogState;
@@ -59,6 +59,7 @@ impl VerifiedState {
         certified: &CertifiedState,
     ) -> Result<Self, StateError> {
         let chain = held_chain.verify_replacement(&certified.links)?;
+        let chain = chain.with_policy(certified.state.policy.as_ref())?;
         let CertifiedState { state, votes, .. } = certified;
         let link = &chain.links().last().ok_or(StateError::OtherLink)?.link;
         let voting_keys = &link.proposal.roster.authorities.voting_keys;
@@ -181,4 +182,6 @@ pub enum StateError {
     OtherOutcomes,
     #[error("one of its outcome certificates is invalid: {0}")]
     InvalidOutcome(VoteError),
+    #[error(transparent)]
+    InvalidPolicy(#[from] PolicyError),
 }

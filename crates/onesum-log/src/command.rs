@@ -4,8 +4,9 @@ use std::slice;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    ChainError, Descriptor, Digest, Hashable, Link, LinkKind, LinkProposal, Outcome, Release,
-    RequiredSigners, Roster, RosterError, RoundNumber, TaskId, Version, Vote, VoteError,
+    ChainError, Descriptor, Digest, Hashable, Link, LinkKind, LinkProposal, Outcome, PolicyError,
+    Release, RequiredSigners, Roster, RosterError, RoundNumber, SignedPolicy, TaskId, Version,
+    Vote, VoteError,
 };
 
 use crate::offer::apply_offers;
@@ -39,6 +40,8 @@ pub enum Command {
     Join(Box<Offer>),
     /// Replaces the roster, and creates a link.
     ChangeRoster(Box<RosterChange>),
+    /// Replaces the policy with a higher version that the current owners signed under the last link.
+    SetPolicy(Box<SignedPolicy>),
 }
 
 impl Hashable for Command {
@@ -139,6 +142,16 @@ impl VerifiedState {
                 None
             }
             Command::ChangeRoster(ref change) => Some(self.apply_roster(&mut next, change)?),
+            Command::SetPolicy(ref signed) => {
+                let version = next.policy.as_ref().map_or(0, |held| held.policy.version);
+                if signed.policy.link_digest != next.link_digest || signed.policy.version <= version
+                {
+                    return Err(CommandError::OutdatedPolicy { version });
+                }
+                signed.verify(self.chain().links())?;
+                next.policy = Some(SignedPolicy::clone(signed));
+                None
+            }
         };
         let voting_keys = &self.state().roster.authorities.voting_keys;
         Ok(Successor {
@@ -251,4 +264,8 @@ pub enum CommandError {
     InvalidLink(#[from] ChainError),
     #[error("fewer than {quorum_size} current members remain in the roster")]
     TooFewRemainingMembers { quorum_size: usize },
+    #[error("the policy must name the last link, and have a version above {version}")]
+    OutdatedPolicy { version: u64 },
+    #[error(transparent)]
+    InvalidPolicy(#[from] PolicyError),
 }

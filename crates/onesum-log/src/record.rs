@@ -128,10 +128,10 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 1: 7fc85f08",
-                "log request 1: 2e2101c3",
-                "log response 1: 5bf5e92f",
-                "certified log state 1: 352515ad"
+                "log record 1: 7a9573a5",
+                "log request 1: 63e23f95",
+                "log response 1: 5f986b27",
+                "certified log state 1: b105a27d"
             ]
         );
     }

@@ -196,6 +196,7 @@ fn build_initial_state(
         log_index: 0,
         epoch: 0,
         roster: roster.clone(),
+        policy: None,
         ballot_keys: Vec::new(),
         created_task_count: genesis_tasks.len() as u64,
         tasks: tasks.collect(),

@@ -471,7 +471,7 @@ fn validate_command(
                 state.get_next_round(outcome.descriptor.task_id(), outcome.round())?;
             (host.check_outcome(outcome, release.flatten())).map_err(Refusal::InvalidPayload)
         }
-        Command::Join(_) => Ok(()),
+        Command::Join(_) | Command::SetPolicy(_) => Ok(()),
         Command::ChangeRoster(change) => {
             require_permit(host, state.propose_roster(&change.roster).digest())
         }

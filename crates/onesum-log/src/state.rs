@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Boundary, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Hashable, PublicKey, Release, Roster,
-    RoundNumber, TaskId, get_round_range,
+    Boundary, DESCRIPTOR_LOOKAHEAD, Delegate, Descriptor, Digest, Hashable, PublicKey, Release,
+    Roster, RoundNumber, SignedPolicy, TaskId, get_round_range,
 };
 
 /// The state at one index of the log. It holds nothing secret.
@@ -21,6 +21,8 @@ pub struct LogState {
     pub epoch: u64,
     /// The current roster.
     pub roster: Roster,
+    /// The latest policy, if the owners have set one.
+    pub policy: Option<SignedPolicy>,
     /// The members' keys, by replica index. An index that was absent from a recovery has none.
     pub ballot_keys: Vec<Option<PublicKey>>,
     /// The number of tasks that were ever created.
@@ -37,6 +39,11 @@ impl LogState {
     /// Whether `ballot_key` is the key of the member at `replica_index`.
     pub fn has_member(&self, replica_index: u8, ballot_key: PublicKey) -> bool {
         self.ballot_keys.get(usize::from(replica_index)) == Some(&Some(ballot_key))
+    }
+
+    /// Lists the delegates of the policy.
+    pub fn list_delegates(&self) -> &[Delegate] {
+        (self.policy.as_ref()).map_or(&[], |signed| &signed.policy.delegates)
     }
 
     /// Whether this state comes after `other`, if both are of one deployment.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Authorities, Digest, Hashable, Link, LinkKind, LinkProposal, OWNER_THRESHOLD, PublicKey,
-    ReplicaSet, RosterError, SignedLink, Vote, VoteError, verify_votes,
+    Authorities, Digest, Hashable, Link, LinkKind, LinkProposal, OWNER_THRESHOLD, PolicyError,
+    PublicKey, ReplicaSet, RosterError, SignedLink, SignedPolicy, Vote, VoteError, verify_votes,
 };
 
 /// What the first trust file pins.
@@ -23,6 +23,7 @@ pub struct TrustAnchor {
 pub struct LinkChain {
     anchor: TrustAnchor,
     links: Vec<SignedLink>,
+    policy: Option<SignedPolicy>,
 }
 
 /// The replica votes that a link, and the first state under it, must have.
@@ -40,6 +41,7 @@ impl LinkChain {
         Self {
             anchor,
             links: Vec::new(),
+            policy: None,
         }
     }
 
@@ -53,8 +55,22 @@ impl LinkChain {
         &self.links
     }
 
+    /// The policy that [`Self::with_policy`] has verified.
+    pub fn policy(&self) -> Option<&SignedPolicy> {
+        self.policy.as_ref()
+    }
+
+    /// Returns these links with `policy`, if their owners signed it.
+    pub fn with_policy(self, policy: Option<&SignedPolicy>) -> Result<Self, PolicyError> {
+        policy.map_or(Ok(()), |policy| policy.verify(&self.links))?;
+        Ok(Self {
+            policy: policy.cloned(),
+            ..self
+        })
+    }
+
     /// Returns the chain of `links`, if it may replace this one: it is equal or an extension, or it
-    /// has a higher `recovery_count` and contains every roster change of this one.
+    /// has a higher `recovery_count` and contains every roster change of this one. It has no policy.
     pub fn verify_replacement(&self, links: &[SignedLink]) -> Result<Self, ChainError> {
         let common_count = count_common_links(&self.links, links);
         // The held copies have verified signatures, which those in `links` may lack.
@@ -100,6 +116,7 @@ impl LinkChain {
         Self {
             anchor: self.anchor.clone(),
             links: self.links.iter().take(link_count).cloned().collect(),
+            policy: None,
         }
     }
 

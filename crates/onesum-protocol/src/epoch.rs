@@ -12,7 +12,8 @@ use crate::codec::decode_or_convert;
 use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
 use crate::{
     ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
-    OWNER_THRESHOLD, Outcome, RoundNumber, SignedLink, Task, Trust, Version,
+    OWNER_THRESHOLD, Outcome, PolicyError, RoundNumber, SignedLink, SignedPolicy, Task, Trust,
+    Version,
 };
 
 /// The start of an epoch.
@@ -74,6 +75,8 @@ enum ChainContent {
     LegacyEpochs(Vec<SignedEpoch>),
     /// The genesis, and the links after it.
     Links(Vec<SignedLink>),
+    /// Those links, once the owners have set a policy.
+    LinksWithPolicy(Vec<SignedLink>, Box<SignedPolicy>),
 }
 
 impl Default for EpochChain {
@@ -98,6 +101,7 @@ pub struct ChainRank {
     has_genesis: bool,
     recovery_count: u64,
     link_count: usize,
+    policy_rank: Option<(usize, u64)>,
 }
 
 impl EpochChain {
@@ -118,8 +122,40 @@ impl EpochChain {
     pub fn links(&self) -> &[SignedLink] {
         match &self.0 {
             ChainContent::LegacyEpochs(_) => &[],
-            ChainContent::Links(links) => links,
+            ChainContent::Links(links) | ChainContent::LinksWithPolicy(links, _) => links,
         }
+    }
+
+    /// The policy, if the owners have set one.
+    pub fn policy(&self) -> Option<&SignedPolicy> {
+        match &self.0 {
+            ChainContent::LinksWithPolicy(_, policy) => Some(policy),
+            ChainContent::LegacyEpochs(_) | ChainContent::Links(_) => None,
+        }
+    }
+
+    /// Returns the same links with `policy`. A chain without links is unchanged.
+    #[must_use]
+    pub fn with_policy(self, policy: Option<SignedPolicy>) -> Self {
+        match (self.links().to_vec(), policy) {
+            (links, _) if links.is_empty() => self,
+            (links, None) => Self(ChainContent::Links(links)),
+            (links, Some(policy)) => Self(ChainContent::LinksWithPolicy(links, Box::new(policy))),
+        }
+    }
+
+    /// Returns this successor of `held` with the later of their policies. Only a recovery, whose base may be
+    /// an old state, can lower the policy. Both chains must be verified.
+    #[must_use]
+    pub fn keep_later_policy(self, held: &Self) -> Self {
+        match self.epoch_rank() == held.epoch_rank() && self.rank_policy() <= held.rank_policy() {
+            true => self.with_policy(held.policy().cloned()),
+            false => self,
+        }
+    }
+
+    fn rank_policy(&self) -> Option<(usize, u64)> {
+        self.policy()?.rank(self.links())
     }
 
     /// The epochs of an earlier release, which a genesis contains.
@@ -143,11 +179,12 @@ impl EpochChain {
     pub fn rank(&self) -> ChainRank {
         ChainRank {
             link_count: self.links().len(),
+            policy_rank: self.rank_policy(),
             ..self.epoch_rank()
         }
     }
 
-    /// Like [`Self::rank`], but a roster change does not raise it.
+    /// Like [`Self::rank`], but neither a roster change nor a policy raises it.
     pub fn epoch_rank(&self) -> ChainRank {
         let last = self.links().last();
         ChainRank {
@@ -157,6 +194,7 @@ impl EpochChain {
                 |last| last.link.proposal.recovery_count.into(),
             ),
             link_count: 0,
+            policy_rank: None,
         }
     }
 
@@ -226,7 +264,7 @@ impl Task {
                 &links[..link_count],
             );
         }
-        Ok(task)
+        Ok(task.with_policy(chain.policy()))
     }
 
     /// Returns the epoch that the genesis or recovery `link` begins after this task's, if it begins one.
@@ -260,9 +298,10 @@ impl Trust {
     ///
     /// The result may be older than `self`. A device calls [`Self::advance_to`] instead.
     pub fn with_epochs(&self, chain: &EpochChain) -> Result<Self, EpochError> {
-        if !chain.links().is_empty() {
+        if !chain.links().is_empty() || chain.policy().is_some() {
             let anchor = self.to_anchor().map_err(|_| EpochError::OtherTask)?;
-            return self.with_chain(&LinkChain::new(anchor).verify_replacement(chain.links())?);
+            let links = LinkChain::new(anchor).verify_replacement(chain.links())?;
+            return self.with_chain(&links.with_policy(chain.policy())?);
         }
         let file_task = self.task.to_file_task();
         Ok(Self {
@@ -282,11 +321,16 @@ impl Trust {
         })
     }
 
-    /// Like [`Self::with_epochs`], but never goes back: see [`EpochChain::check_successor`].
+    /// Like [`Self::with_epochs`], but never goes back: see [`EpochChain::check_successor`] and
+    /// [`EpochChain::keep_later_policy`].
     pub fn advance_to(&self, chain: &EpochChain) -> Result<Self, EpochError> {
         let offered = self.with_epochs(chain)?;
-        self.task.to_chain().check_successor(chain)?;
-        Ok(offered)
+        let held = self.task.to_chain();
+        held.check_successor(chain)?;
+        let task = offered
+            .task
+            .with_policy(chain.clone().keep_later_policy(&held).policy());
+        Ok(Self { task, ..offered })
     }
 }
 
@@ -296,6 +340,8 @@ impl Trust {
 pub enum EpochError {
     #[error(transparent)]
     InvalidLink(#[from] ChainError),
+    #[error(transparent)]
+    InvalidPolicy(#[from] PolicyError),
     #[error("the chain is not that of the trust file's task")]
     OtherTask,
     #[error("the chain has {0} epochs of an earlier release; the limit is {MAX_EPOCH_COUNT}")]

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::legacy::{self, SignedEpoch};
 use crate::{
     Digest, Epoch, EpochChain, EpochKind, Hashable, MIN_MEMBER_COUNT, PublicKey, ReplicaSet,
-    Roster, RoundNumber, SignedLink, TaskError, TaskId, TaskParameters, ValueType, Version, v1,
+    Roster, RoundNumber, SignedLink, SignedPolicy, TaskError, TaskId, TaskParameters, ValueType,
+    Version, v1,
 };
 
 /// A task at one epoch, with those before it. Clones share their data. It serializes as the trust file's.
@@ -169,6 +170,20 @@ impl Task {
     /// The digest of the last link.
     pub fn link_digest(&self) -> Option<Digest> {
         self.links().last().map(|signed| signed.link.digest())
+    }
+
+    /// The policy of the chain. Only the last epoch has it.
+    pub fn policy(&self) -> Option<&SignedPolicy> {
+        self.0.chain.policy()
+    }
+
+    /// Returns this task with the verified `policy`.
+    pub(crate) fn with_policy(&self, policy: Option<&SignedPolicy>) -> Self {
+        let chain = self.to_chain().with_policy(policy.cloned());
+        Self(Arc::new(TaskData {
+            chain,
+            ..TaskData::clone(&self.0)
+        }))
     }
 
     /// The roster of the last link.

@@ -6,6 +6,7 @@ mod common;
 mod devices;
 mod joins;
 mod migration;
+mod policies;
 mod proposer;
 mod record;
 mod recovery;

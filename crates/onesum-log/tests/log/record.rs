@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "f403c052df424218a1254487682d2c688928a3670cf34e87b0e1411fdf5fc116"
+        "5490068ed0ec3a3bc8aaccf6fd853a20e39b9bce32c4599d0c7d36758b34e4a3"
     );
 }
 

@@ -4,8 +4,8 @@ use super::{Fixture, derive_key, derive_seed, list_public_keys, sign_votes};
 use crate::legacy::{self, SignedEpoch};
 use crate::{
     Authorities, Boundary, DESCRIPTOR_LOOKAHEAD, Digest, EpochChain, Genesis, GenesisTask,
-    Hashable, Link, LinkKind, LinkProposal, OWNER_THRESHOLD, Outcome, ReplicaSet, Roster,
-    RoundNumber, SignedLink, Task, get_round_range,
+    Hashable, Link, LinkKind, LinkProposal, OWNER_THRESHOLD, Outcome, Policy, ReplicaSet, Roster,
+    RoundNumber, SignedLink, SignedPolicy, Task, get_round_range,
 };
 
 impl Fixture {
@@ -102,6 +102,28 @@ impl Fixture {
         })
     }
 
+    /// Signs the next policy, after `edit`.
+    pub fn sign_policy(&self, edit: impl FnOnce(&mut Policy)) -> SignedPolicy {
+        let mut policy = self.trust.draft_policy();
+        edit(&mut policy);
+        SignedPolicy {
+            owner_votes: sign_votes(&policy, &self.owner_keys[..OWNER_THRESHOLD]),
+            policy,
+        }
+    }
+
+    /// Returns this deployment with the policy of [`Self::sign_policy`].
+    #[must_use]
+    pub fn set_policy(&self, edit: impl FnOnce(&mut Policy)) -> Self {
+        self.with_chain(
+            &self
+                .trust
+                .task
+                .to_chain()
+                .with_policy(Some(self.sign_policy(edit))),
+        )
+    }
+
     /// Returns the roster of this fixture's keys.
     pub fn to_roster(&self) -> Roster {
         Roster {
@@ -172,7 +194,13 @@ impl Fixture {
     }
 
     fn with_links(&self, links: Vec<SignedLink>) -> Self {
-        let trust = self.trust.with_epochs(&EpochChain::from_links(links));
+        self.with_chain(
+            &EpochChain::from_links(links).with_policy(self.trust.task.policy().cloned()),
+        )
+    }
+
+    fn with_chain(&self, chain: &EpochChain) -> Self {
+        let trust = self.trust.with_epochs(chain);
         self.with_trust(trust.expect("the test's link is valid"))
     }
 }

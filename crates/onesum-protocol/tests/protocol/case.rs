@@ -55,6 +55,7 @@ pub enum Step {
     LinkProposal,
     LinkBoundary,
     LinkVotes,
+    Policy,
     ChainTask,
     EpochCount,
     EpochLink,

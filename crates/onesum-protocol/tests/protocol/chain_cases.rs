@@ -10,8 +10,8 @@ use crate::scenario::*;
 /// A chain that is offered to a verifier which holds `known_epochs`.
 #[derive(Serialize, Deserialize)]
 pub struct ChainInput {
-    known_epochs: Hex,
-    epochs: Hex,
+    pub known_epochs: Hex,
+    pub epochs: Hex,
 }
 
 impl Input for ChainInput {
@@ -36,6 +36,7 @@ impl From<EpochError> for Step {
                 | ChainError::Forked { .. }
                 | ChainError::OmitsRosterChange => Self::EpochSuccessor,
             },
+            EpochError::InvalidPolicy(_) => Self::Policy,
             EpochError::OtherTask => Self::ChainTask,
             EpochError::TooLong(_) => Self::EpochCount,
             EpochError::BrokenLink(_) => Self::EpochLink,

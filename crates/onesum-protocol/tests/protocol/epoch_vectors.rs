@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::case::{Case, Hex, Input, Step, alter, assert_cases};
 use crate::chain_cases::{self, ChainInput, get_genesis, offer_chain, sign_last_link};
+use crate::policies;
 use crate::results::{Members, ResultInput};
 use crate::scenario::*;
 use crate::vectors::synchronize_file;
@@ -90,10 +91,14 @@ fn the_file_is_current_and_each_case_fails_at_its_step() {
             .iter()
             .map(|signed| signed.link.digest())
             .collect(),
-        chains: chain_cases::build_cases(),
+        chains: chain_cases::build_cases()
+            .into_iter()
+            .chain(policies::build_cases())
+            .collect(),
         results: build_result_cases(&recovered)
             .into_iter()
             .chain(build_roster_cases())
+            .chain(build_policy_cases())
             .collect(),
         witnesses: build_witness_cases(&recovered),
         confirmations: build_confirmation_cases(&recovered),
@@ -187,6 +192,44 @@ fn build_roster_cases() -> Vec<Case<EpochResultInput>> {
     build_cases(
         accepted,
         rejected.map(|(name, input)| (name, Step::Certificate, input)),
+    )
+}
+
+/// The policy retires the first receipt key after round 1.
+fn build_policy_cases() -> Vec<Case<EpochResultInput>> {
+    let rotated = FIXTURE.set_policy(policies::rotate_receipt_key);
+    let prove_receipt = |finished: &FinishedRound, key| {
+        let (entry, round) = (&finished.members.entries()[0], finished.outcome.round());
+        let mut input = link_outcomes(&rotated, &verify_outcome(&FIXTURE, finished.outcome), None);
+        input.result.receipt = Some(Hex::encode(&Signed::sign(
+            ReceiptStatement::new(ROUND.task(), round, entry),
+            key,
+        )));
+        input.result.inclusion_proof = finished
+            .members
+            .prove_inclusion(entry.device_id())
+            .as_ref()
+            .map(Hex::encode);
+        input
+    };
+    let accepted = [
+        (
+            "retired receipt key in its last round",
+            prove_receipt(&ABORTED, &FIXTURE.receipt_key),
+        ),
+        (
+            "receipt key of the policy",
+            prove_receipt(&PUBLISHED, &FIXTURE.trainer_key),
+        ),
+    ];
+    let late_receipt = prove_receipt(&PUBLISHED, &FIXTURE.receipt_key);
+    build_cases(
+        accepted,
+        [(
+            "retired receipt key after its last round",
+            Step::ReceiptSignature,
+            late_receipt,
+        )],
     )
 }
 

@@ -15,6 +15,7 @@ mod fuzzing;
 mod keys;
 mod layouts;
 mod legacy_epochs;
+mod policies;
 mod result_cases;
 mod results;
 mod rows;

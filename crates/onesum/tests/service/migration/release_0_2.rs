@@ -10,7 +10,7 @@ use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{ModelDigest, generate_secret};
 
 use super::*;
-use crate::harness::{FLOOR, empty_directory, find_activate_command};
+use crate::harness::{CONFIG_ARGUMENT, FLOOR, empty_directory, find_activate_command};
 use crate::phones::Cohort;
 use crate::support::get_mode;
 
@@ -161,11 +161,22 @@ async fn models_cannot_be_turned_off_while_an_unclosed_round_has_one() {
     expect_refusal(&workspace, "--no-models", 1, "up to round 3");
     workspace.expect_success("migrate task");
     expect_refusal(&workspace, "--no-models", 1, "up to round 3");
-    let mut service = start_service(workspace).await;
-    service.run_operator_command("close 3");
-    service.wait_for_outcome(3).await;
-    let workspace = service.stop();
-    workspace.expect_success("migrate task --no-models");
+    let is_successful = |command: &str| {
+        workspace
+            .build_command(command)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    let supervisor = spawn_command(&workspace, "up task");
+    wait_until("the round is closed", || {
+        is_successful(&format!("close 3 {CONFIG_ARGUMENT}"))
+    });
+    drop(supervisor);
+    wait_until("the nodes have exited", || {
+        is_successful("migrate task --no-models")
+    });
     let service = start_service(workspace).await;
     service.fill_round(4, 1).await;
 }

@@ -1,0 +1,161 @@
+//! What two owners can change without a link: receipt keys, revoked nodes and delegates.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::codec::encode;
+use crate::{
+    Delegate, Digest, Hashable, OWNER_THRESHOLD, PublicKey, RoundNumber, SignedLink, TaskId, Trust,
+    Vote, VoteError, verify_votes,
+};
+
+/// The limit on the size of an encoded policy, which is part of every state of the log.
+pub const MAX_POLICY_BYTES: usize = 32 << 10;
+
+/// One version of a deployment's policy.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Policy {
+    /// The link whose owners sign it.
+    pub link_digest: Digest,
+    /// Above that of every earlier policy.
+    pub version: u64,
+    /// They replace the trust file's `receipt_keys`.
+    pub receipt_keys: Vec<ReceiptKey>,
+    /// The BLAKE3 digests of the TLS certificates that no replica or store accepts from a client.
+    pub revoked_certificates: Vec<Digest>,
+    /// Who may create tasks, and within which limits.
+    pub delegates: Vec<Delegate>,
+}
+
+impl Hashable for Policy {
+    const CONTEXT: &'static str = "onesum v3 policy";
+}
+
+/// A key that signs receipts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptKey {
+    /// The key.
+    pub key: PublicKey,
+    /// Once it is retired, the last round of each task in which its receipts count.
+    pub last_rounds: Option<BTreeMap<TaskId, RoundNumber>>,
+}
+
+impl From<PublicKey> for ReceiptKey {
+    fn from(key: PublicKey) -> Self {
+        Self {
+            key,
+            last_rounds: None,
+        }
+    }
+}
+
+/// A policy with the signatures of two owners.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedPolicy {
+    /// It is unverified until [`LinkChain::with_policy`](crate::LinkChain::with_policy) accepts it.
+    pub policy: Policy,
+    /// The votes on `policy`, by the owner keys of its link's roster.
+    pub owner_votes: Vec<Vote>,
+}
+
+impl SignedPolicy {
+    /// Checks that the owners of one of the verified `links` signed the policy.
+    pub fn verify(&self, links: &[SignedLink]) -> Result<(), PolicyError> {
+        let (link_index, _) = self.rank(links).ok_or(PolicyError::UnknownLink)?;
+        let owner_keys = &links[link_index]
+            .link
+            .proposal
+            .roster
+            .authorities
+            .owner_keys;
+        verify_votes(&self.owner_votes, &self.policy, owner_keys, OWNER_THRESHOLD)?;
+        let (size, receipt_keys) = (encode(&self.policy).len(), &self.policy.receipt_keys);
+        if size > MAX_POLICY_BYTES {
+            return Err(PolicyError::TooLarge(size));
+        }
+        if !receipt_keys.iter().all(|one| one.key.is_strong())
+            || receipt_keys.iter().all(|one| one.last_rounds.is_some())
+        {
+            return Err(PolicyError::ReceiptKeys);
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the policy's link in `links`, and its version. The link comes first, so that
+    /// removed owners cannot outrank the current ones with a high version.
+    pub(crate) fn rank(&self, links: &[SignedLink]) -> Option<(usize, u64)> {
+        let is_named = |signed: &SignedLink| signed.link.digest() == self.policy.link_digest;
+        Some((links.iter().rposition(is_named)?, self.policy.version))
+    }
+}
+
+impl Trust {
+    /// The policy of the task's chain, if the owners have set one.
+    pub fn policy(&self) -> Option<&Policy> {
+        self.task.policy().map(|signed| &signed.policy)
+    }
+
+    /// The version of [`Self::policy`], or 0.
+    pub fn policy_version(&self) -> u64 {
+        self.policy().map_or(0, |policy| policy.version)
+    }
+
+    /// Returns the next version of the policy under the last link, without a change. The first version has
+    /// the trust file's receipt keys.
+    pub fn draft_policy(&self) -> Policy {
+        let link_digest = self.task.link_digest().unwrap_or_default();
+        let version = self.policy_version().saturating_add(1);
+        match self.policy().cloned() {
+            Some(policy) => Policy {
+                link_digest,
+                version,
+                ..policy
+            },
+            None => Policy {
+                link_digest,
+                version,
+                receipt_keys: self
+                    .receipt_keys
+                    .iter()
+                    .copied()
+                    .map(ReceiptKey::from)
+                    .collect(),
+                revoked_certificates: Vec::new(),
+                delegates: Vec::new(),
+            },
+        }
+    }
+
+    /// Lists the keys whose receipts count in `round`, or with `None` in any round.
+    pub fn list_receipt_keys(&self, round: Option<RoundNumber>) -> Vec<PublicKey> {
+        let Some(policy) = self.policy() else {
+            return self.receipt_keys.clone();
+        };
+        let is_valid = |one: &&ReceiptKey| {
+            (one.last_rounds.as_ref())
+                .is_none_or(|rounds| round <= rounds.get(&self.task.id()).copied())
+        };
+        Vec::from_iter(
+            policy
+                .receipt_keys
+                .iter()
+                .filter(is_valid)
+                .map(|one| one.key),
+        )
+    }
+}
+
+/// Why a policy was rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum PolicyError {
+    #[error("the policy names a link that the chain lacks")]
+    UnknownLink,
+    #[error("the owner votes of the policy are invalid: {0}")]
+    Votes(#[from] VoteError),
+    #[error("the policy has {0} bytes; the limit is {MAX_POLICY_BYTES}")]
+    TooLarge(usize),
+    #[error("the policy's receipt_keys must be strong, and one must not be retired")]
+    ReceiptKeys,
+}
