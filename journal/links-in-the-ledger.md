@@ -12,7 +12,7 @@ The guarantees for restored ledgers, copies and reverted disks had to stay.
 |---|---|
 | When the link is complete | Old aggregators keep deciding while the hosts' administrators permit the recovery. Each decision or join outdates its base, and the replicas then refuse it. |
 | At the request, with the first round of the new epoch | The chain has no gap yet, so the retention boundary counts back from round 1,000,000,001, and every result counts as expired. |
-| **At the request, but the rounds move only with the link** | Old processes exit at once, and their successors only complete the link. The same write serves a genesis that skips rounds. |
+| **At the request, but the rounds move only with the link** | Each aggregator restarts the task at once, and then only completes the link. The same write serves a genesis that skips rounds. |
 
 An epoch is therefore identified by the digest of its *proposal*. Two copies of a halted deployment would sign the same proposal, and so get the same cluster id and share
 their stores. A recovery's proposal has a nonce for that reason.

@@ -110,10 +110,15 @@ impl Admin {
     pub(crate) async fn open_marks(&self) -> Result<LedgerMarks> {
         let trust = self.open_trust();
         Head::read(self.get_ledger(), &trust).await?;
-        let mut marks =
-            LedgerMarks::new(trust.clone(), self.receipt_key.clone(), &self.dependencies);
-        marks.quorum = marks.quorum.with_trust(Trust::clone(&trust.get()));
-        Ok(marks)
+        let quorum = (self.dependencies.quorum).with_trust(Trust::clone(&trust.get()));
+        Ok(LedgerMarks::new(
+            trust,
+            self.receipt_key.clone(),
+            quorum,
+            self.dependencies.ledger.clone(),
+            self.get_endpoints().to_vec(),
+            self.get_stores().clone(),
+        ))
     }
 
     /// Like [`Self::open_marks`]. A ledger without a genesis first takes the replicas', if they have one.

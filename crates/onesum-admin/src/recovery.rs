@@ -179,7 +179,7 @@ impl Admin {
 
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
     /// new cluster id and this ledger, so each store fails every request until it is adopted. Running
-    /// aggregators restart. Every round without an outcome is dropped once the replicas have signed.
+    /// aggregators restart the task. Every round without an outcome is dropped once the replicas have signed.
     ///
     /// If no replica has a ledger mark, only the stores can show that the ledger has lost a change of the
     /// map. `local_volumes` are the disks of store servers, which need not run.

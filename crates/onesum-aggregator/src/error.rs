@@ -80,6 +80,20 @@ pub enum AggregatorError {
     Shared(#[from] Arc<AggregatorError>),
 }
 
+impl AggregatorError {
+    /// Whether this fatal error says nothing against the ledger or the disk that all tasks share.
+    pub(crate) fn is_confined_to_task(&self) -> bool {
+        matches!(
+            self,
+            Self::State(
+                StateError::CorruptRecord { .. }
+                    | StateError::Epoch(_)
+                    | StateError::WrongTask { .. }
+            )
+        )
+    }
+}
+
 onesum_state::convert_through_state_error!(AggregatorError:
     BlobError,
     DecodeError,

@@ -4,14 +4,17 @@
 //! blob store. Any of them can take any upload, close any round and finalize it. A lease only
 //! saves duplicate work; safety rests on conditional ledger transactions alone.
 //!
-//! Each part owns its state, and holds only the parts that it uses. `parts` connects them. A
+//! Each part owns its state, and holds only the parts that it uses. `task_runtime` connects them. A
 //! module uses only those below it:
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `registry` | Starts, restarts and stops each task's runtime, and routes requests by their URL key. |
+//! | `task_runtime` | One start of one task. |
+//! | `node` | What the tasks of a process share, and what outlives a restart of one. |
 //! | `http` | Parses a request, calls `status`, `ingest` or `results`, and replies. |
 //! | `status` | The status and the metrics. |
-//! | `memory` | Divides the memory budget. |
+//! | `memory`, `staging_quotas` | Divide the memory budget. |
 //! | `ingest` | A submitting device's calls: admission, staging within a fixed budget, and the check of each proof. |
 //! | `check_in` | The coming rounds, for devices that have none yet. |
 //! | `models`, `model_files` | The trainer's calls, and the files that it publishes. |
@@ -48,16 +51,19 @@ mod memory;
 mod metrics;
 mod model_files;
 mod models;
-mod parts;
+mod node;
 mod probes;
 mod readiness;
 mod recovery;
+mod registry;
 mod replica_probe;
 mod request_error;
 mod results;
 mod round;
 mod service;
+mod staging_quotas;
 mod status;
+mod task_runtime;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]
@@ -71,6 +77,7 @@ pub use error::AggregatorError;
 pub use memory::MemoryBudget;
 pub use onesum_state::metered::CallMetrics;
 pub use onesum_state::{Dependencies, LedgerMismatch, StateError, WallClock};
-pub use service::{Aggregator, run_aggregator, serve_aggregator};
+pub use registry::{Job, TaskRegistry};
+pub use service::{Aggregator, run_aggregator, run_jobs, serve_aggregator};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::RoundControl;

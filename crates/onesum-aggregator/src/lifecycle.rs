@@ -11,16 +11,34 @@ use tokio_util::sync::CancellationToken;
 
 use crate::request_error::RequestError;
 
-#[derive(Default)]
 pub(crate) struct Lifecycle {
     /// Cancelled when the process is asked to stop.
     pub draining: CancellationToken,
     is_started: AtomicBool,
+    has_failed: AtomicBool,
     /// Why the process does not finish starting, if its ledger is the cause.
     pub ledger_mismatch: Mutex<Option<LedgerMismatch>>,
 }
 
 impl Lifecycle {
+    pub fn new(draining: CancellationToken) -> Self {
+        Self {
+            draining,
+            is_started: false.into(),
+            has_failed: false.into(),
+            ledger_mismatch: Mutex::default(),
+        }
+    }
+
+    /// Whether the task waits for its restart after a fatal error.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Acquire)
+    }
+
+    pub fn set_failed(&self, has_failed: bool) {
+        self.has_failed.store(has_failed, Release);
+    }
+
     /// Whether the revocations are loaded, and the ledger has been checked against the replicas.
     pub fn is_started(&self) -> bool {
         self.is_started.load(Acquire)
@@ -38,6 +56,8 @@ pub(crate) enum Unready {
     Draining,
     #[error("the aggregator is starting")]
     Starting,
+    #[error("the task has failed at this aggregator, and will restart; see the aggregator's log")]
+    Failed,
     #[error("the aggregator cannot read the ledger")]
     LedgerUnreachable,
     #[error("the aggregator has yet to check the ledger against the enclave replicas")]

@@ -5,7 +5,9 @@
 
 use onesum_crypto::MaskedSum;
 use onesum_protocol::api::compute_max_model_size;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, compute_max_result_size};
+use onesum_protocol::{
+    DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, Trust, compute_max_result_size,
+};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
 use crate::commit::SPARE_SUM_COUNT;
@@ -81,14 +83,7 @@ impl MemoryBudget {
         max_connections: usize,
         max_staging_bytes: Option<u64>,
     ) -> Result<Self, AggregatorError> {
-        let sizes = TaskSizes {
-            max_clients: task.parameters().max_clients.into(),
-            masked_sum: MaskedSum::get_checkpoint_size(task.layout()) as u64,
-            plain_sum: compute_max_result_size(task) as u64,
-            models: u64::from(has_models)
-                * MAX_LOADED_MODEL_COUNT
-                * compute_max_model_size(task) as u64,
-        };
+        let sizes = TaskSizes::new(task, has_models);
         let min_reserved_bytes = sizes.compute_reserved_bytes(Load {
             member_count: 2 * u64::from(task.parameters().min_member_count),
             revoked_count: 0,
@@ -143,6 +138,27 @@ impl MemoryBudget {
         })
     }
 
+    /// Plans rounds of `max_clients` members for a task beside the first. Its `total_bytes` omits the process,
+    /// the revocations, the connections and staging, which the first task's budget has.
+    pub(crate) fn plan_later_task(trust: &Trust) -> Self {
+        let sizes = TaskSizes::new(&trust.task, trust.has_models == Some(true));
+        let compute_bytes = |revoked_count| {
+            sizes.compute_reserved_bytes(Load {
+                member_count: sizes.max_clients,
+                revoked_count,
+                old_file_count: MIN_LOADED_OLD_FILES,
+            })
+        };
+        Self {
+            total_bytes: compute_bytes(0) - PROCESS_BYTES,
+            reserved_bytes: compute_bytes(MAX_REVOKED_COUNT),
+            max_connections: 0,
+            staging_bytes: 0,
+            old_file_count: MIN_LOADED_OLD_FILES,
+            sizes,
+        }
+    }
+
     /// Whether the reserved share holds rounds of `member_count` members, beside `revoked_count` revocations.
     pub(crate) fn has_room_for(&self, member_count: u64, revoked_count: u64) -> bool {
         let load = Load {
@@ -192,6 +208,17 @@ impl MemoryBudget {
 }
 
 impl TaskSizes {
+    fn new(task: &Task, has_models: bool) -> Self {
+        Self {
+            max_clients: task.parameters().max_clients.into(),
+            masked_sum: MaskedSum::get_checkpoint_size(task.layout()) as u64,
+            plain_sum: compute_max_result_size(task) as u64,
+            models: u64::from(has_models)
+                * MAX_LOADED_MODEL_COUNT
+                * compute_max_model_size(task) as u64,
+        }
+    }
+
     fn compute_reserved_bytes(&self, load: Load) -> u64 {
         let Self {
             masked_sum,

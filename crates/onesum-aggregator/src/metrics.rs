@@ -38,6 +38,7 @@ pub(crate) struct Metrics {
     pub committed_updates: IntCounter,
     pub append_conflicts: IntCounter,
     pub repaired_blobs: IntCounter,
+    pub task_failures: IntCounter,
     pub error_replies: IntCounterVec,
     pub refused_uploads: IntCounterVec,
     pub step_failures: IntCounterVec,
@@ -67,14 +68,8 @@ impl Collector for FalseReplies {
 }
 
 impl Metrics {
-    /// Adds the metrics to `registry`, and encodes all of that.
+    /// Adds the metrics of one task to `registry`.
     pub fn new(registry: Registry) -> Self {
-        #[cfg(target_os = "linux")]
-        registry
-            .register(Box::new(
-                prometheus::process_collector::ProcessCollector::for_self(),
-            ))
-            .expect("the registry has no process metrics");
         let add_counter = |name, help| register(&registry, IntCounter::new(name, help));
         // Every label value exists from the start, so that the first failure shows as an increase.
         let add_counters = |name, help, label, values: &[&str]| {
@@ -109,6 +104,10 @@ impl Metrics {
             repaired_blobs: add_counter(
                 "onesum_repaired_blobs_total",
                 "Missing blob copies that this node restored.",
+            ),
+            task_failures: add_counter(
+                "onesum_task_failures_total",
+                "Fatal errors after which this node restarted the task.",
             ),
             error_replies: add_counters(
                 "onesum_error_replies_total",
@@ -157,11 +156,37 @@ impl Metrics {
         );
     }
 
-    /// Formats these metrics and `gauges` in the Prometheus text format.
-    pub fn encode_with(&self, gauges: &Registry) -> String {
-        let families = [self.registry.gather(), gauges.gather()].concat();
-        TextEncoder::new()
-            .encode_to_string(&families)
-            .expect("every family has a name and a sample")
+    pub fn gather(&self) -> Vec<MetricFamily> {
+        self.registry.gather()
     }
+}
+
+pub(crate) fn register_process_metrics(registry: &Registry) {
+    #[cfg(target_os = "linux")]
+    registry
+        .register(Box::new(
+            prometheus::process_collector::ProcessCollector::for_self(),
+        ))
+        .expect("the registry has no process metrics");
+}
+
+/// Returns a registry that gives each of its metrics the label `task`, unless it is the first task's.
+pub(crate) fn create_task_registry(task_name: Option<&str>) -> Registry {
+    let labels = task_name.map(|name| [("task".to_owned(), name.to_owned())].into());
+    Registry::new_custom(None, labels).expect("the registry has no prefix")
+}
+
+/// Formats `families` in the Prometheus text format, which lists each name once.
+pub(crate) fn encode_families(mut families: Vec<MetricFamily>) -> String {
+    families.sort_by(|left, right| left.name().cmp(right.name()));
+    families.dedup_by(|later, first| {
+        let is_repeated = later.name() == first.name();
+        if is_repeated {
+            first.mut_metric().append(later.mut_metric());
+        }
+        is_repeated
+    });
+    TextEncoder::new()
+        .encode_to_string(&families)
+        .expect("every family has a name and a sample")
 }

@@ -72,6 +72,9 @@ impl Readiness {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);
         }
+        if self.lifecycle.has_failed() {
+            return Err(Unready::Failed);
+        }
         let head = self.view.head();
         let awaits_recovery = head
             .as_ref()

@@ -22,7 +22,7 @@ pub enum StateError {
         "the ledger lost records that this process had read; restart the process so that it recovers"
     )]
     LedgerRewound,
-    #[error("the ledger is now in another epoch; restart the process so that it joins that")]
+    #[error("the ledger has entered another epoch, since a recovery has begun")]
     EpochChanged,
     #[error("the enclave replicas have yet to sign the genesis or recovery of the ledger's epoch")]
     LinkPending,

@@ -46,21 +46,8 @@ impl CallMetrics {
         Arc::new(Metered { inner, meter })
     }
 
-    /// Registers `onesum_{name}_call_seconds` and `onesum_{name}_pending_calls`, with `index` in the
-    /// label `name`.
-    pub fn add_meter(&self, name: &str, calls: &str, index: Option<usize>) -> CallMeter {
-        let build_options = |suffix: &str, help: String| {
-            let labels = index.map(|index| (name.to_owned(), index.to_string()));
-            Opts::new(format!("onesum_{name}_{suffix}"), help)
-                .const_labels(labels.into_iter().collect())
-        };
-        let seconds = build_options("call_seconds", format!("Duration of {calls}."));
-        let seconds = HistogramOpts::from(seconds).buckets(CALL_BUCKETS_SECONDS.into());
-        let pending_count = build_options("pending_calls", format!("Unfinished {calls}."));
-        CallMeter {
-            seconds: register(&self.registry, Histogram::with_opts(seconds)),
-            pending_count: register(&self.registry, IntGauge::with_opts(pending_count)),
-        }
+    pub(crate) fn add_meter(&self, name: &str, calls: &str, index: Option<usize>) -> CallMeter {
+        CallMeter::register(&self.registry, name, calls, index)
     }
 }
 
@@ -72,6 +59,23 @@ pub struct CallMeter {
 }
 
 impl CallMeter {
+    /// Registers `onesum_{name}_call_seconds` and `onesum_{name}_pending_calls`, with `index` in the
+    /// label `name`.
+    pub fn register(registry: &Registry, name: &str, calls: &str, index: Option<usize>) -> Self {
+        let build_options = |suffix: &str, help: String| {
+            let labels = index.map(|index| (name.to_owned(), index.to_string()));
+            Opts::new(format!("onesum_{name}_{suffix}"), help)
+                .const_labels(labels.into_iter().collect())
+        };
+        let seconds = build_options("call_seconds", format!("Duration of {calls}."));
+        let seconds = HistogramOpts::from(seconds).buckets(CALL_BUCKETS_SECONDS.into());
+        let pending_count = build_options("pending_calls", format!("Unfinished {calls}."));
+        Self {
+            seconds: register(registry, Histogram::with_opts(seconds)),
+            pending_count: register(registry, IntGauge::with_opts(pending_count)),
+        }
+    }
+
     /// Awaits `call`, and records its duration even if the future is dropped.
     pub async fn measure_call<T>(&self, call: impl Future<Output = T>) -> T {
         self.pending_count.inc();

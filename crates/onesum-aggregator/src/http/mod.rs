@@ -21,7 +21,7 @@ use crate::models::Models;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
-pub(crate) use reply::ErrorReplies;
+pub(crate) use reply::{ErrorReplies, find_url_key, reject_stopped_task};
 
 /// The parts that answer requests.
 pub(crate) struct Handlers {
@@ -33,7 +33,7 @@ pub(crate) struct Handlers {
     pub witness_checker: WitnessChecker,
     pub receipt_checker: ReceiptChecker,
     pub confirmations: DeviceConfirmations,
-    pub reporter: StatusReporter,
+    pub reporter: Arc<StatusReporter>,
 }
 
 pub(crate) fn build_router(

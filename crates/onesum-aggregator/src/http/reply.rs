@@ -83,6 +83,22 @@ pub(super) async fn finish_error_reply(
     response
 }
 
+/// The reply to a request whose task has stopped meanwhile.
+pub(crate) fn reject_stopped_task() -> Response {
+    let detail = "the task is restarting at this aggregator; retry here or at another node";
+    let error = RequestError::new(ErrorCode::Unavailable, detail);
+    (
+        [(header::RETRY_AFTER, "1"), (header::CONNECTION, "close")],
+        error,
+    )
+        .into_response()
+}
+
+/// Returns the segment of `path` that names a task, if it has one.
+pub(crate) fn find_url_key(path: &str) -> Option<&str> {
+    path.strip_prefix(TASKS_PATH)?.split('/').nth(1)
+}
+
 /// Shows that the first parameter of a path is the task's URL key.
 pub(super) struct TaskPath;
 
@@ -90,8 +106,7 @@ impl FromRequestParts<UrlKey> for TaskPath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, url_key: &UrlKey) -> RequestResult<Self> {
-        let task_path = parts.uri.path().strip_prefix(TASKS_PATH);
-        match task_path.and_then(|path| path.split('/').nth(1)) {
+        match find_url_key(parts.uri.path()) {
             Some(segment) if url_key.matches_segment(segment) => Ok(Self),
             _ => Err(reject_route()),
         }

@@ -13,7 +13,7 @@ use super::reply::NO_STORE;
 use crate::request_error::RequestResult;
 use crate::status::StatusReporter;
 
-pub(super) fn build_routes(reporter: StatusReporter) -> Router {
+pub(super) fn build_routes(reporter: Arc<StatusReporter>) -> Router {
     Router::new()
         .route(STATUS_PATH, get(get_status))
         .route("/healthz", get("ok\n"))
@@ -44,7 +44,7 @@ pub(super) fn build_routes(reporter: StatusReporter) -> Router {
             "/icon.svg",
             serve_static("image/svg+xml", include_str!("../../static/icon.svg")),
         )
-        .with_state(Arc::new(reporter))
+        .with_state(reporter)
 }
 
 async fn get_status(State(reporter): State<Arc<StatusReporter>>) -> impl IntoResponse {
@@ -53,7 +53,7 @@ async fn get_status(State(reporter): State<Arc<StatusReporter>>) -> impl IntoRes
 }
 
 async fn get_readiness(State(reporter): State<Arc<StatusReporter>>) -> RequestResult<&'static str> {
-    reporter.readiness.check_readiness()?;
+    reporter.check_node_readiness()?;
     Ok("ready\n")
 }
 

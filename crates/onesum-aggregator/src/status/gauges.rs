@@ -6,9 +6,11 @@ use prometheus::{Gauge, Opts, Registry};
 
 use crate::ingest::{Admission, Staging};
 use crate::memory::MemoryBudget;
-use crate::metrics::register;
+use crate::metrics::{create_task_registry, register};
 
+/// Only the first task, which has no `task_name`, reports on the node and on what it depends on.
 pub(super) fn collect_gauges(
+    task_name: Option<&str>,
     status: &Status,
     process: ProcessId,
     head: Option<&Head>,
@@ -16,7 +18,7 @@ pub(super) fn collect_gauges(
     staging: &Staging,
     budget: &MemoryBudget,
 ) -> Registry {
-    let gauges = Registry::new();
+    let gauges = create_task_registry(task_name);
     let add_labelled = |name, help, labels: &[(&str, String)], value: f64| {
         let options = labels
             .iter()
@@ -69,39 +71,10 @@ pub(super) fn collect_gauges(
         usage.allocated_bytes as f64,
     );
     add(
-        "onesum_memory_budget_bytes",
-        "The most memory that this process uses.",
-        budget.total_bytes as f64,
-    );
-    add(
-        "onesum_max_connections",
-        "The most connections that this node keeps open.",
-        budget.max_connections as f64,
-    );
-    add(
         "onesum_staging_spill_bytes",
         "Spill space that holds bodies.",
         usage.spill_bytes as f64,
     );
-    add(
-        "onesum_pending_link",
-        "Whether the replicas have yet to sign a genesis, recovery or roster change.",
-        status.has_pending_link.into(),
-    );
-    if let Some(log_epoch) = status.log_epoch {
-        add(
-            "onesum_log_epoch",
-            "The number of joins, roster changes and recoveries since the genesis.",
-            log_epoch as f64,
-        );
-    }
-    if let Some(version) = status.map_version {
-        add(
-            "onesum_cluster_map_version",
-            "The version of the cluster map that this node uses.",
-            version as f64,
-        );
-    }
     if let Some(open) = &status.open_round {
         add(
             "onesum_open_round",
@@ -139,6 +112,38 @@ pub(super) fn collect_gauges(
             "onesum_last_outcome_aborted",
             "Whether that round was aborted.",
             last.abort_reason.is_some().into(),
+        );
+    }
+    if task_name.is_some() {
+        return gauges;
+    }
+    add(
+        "onesum_memory_budget_bytes",
+        "The most memory that this process uses.",
+        budget.total_bytes as f64,
+    );
+    add(
+        "onesum_max_connections",
+        "The most connections that this node keeps open.",
+        budget.max_connections as f64,
+    );
+    add(
+        "onesum_pending_link",
+        "Whether the replicas have yet to sign a genesis, recovery or roster change.",
+        status.has_pending_link.into(),
+    );
+    if let Some(log_epoch) = status.log_epoch {
+        add(
+            "onesum_log_epoch",
+            "The number of joins, roster changes and recoveries since the genesis.",
+            log_epoch as f64,
+        );
+    }
+    if let Some(version) = status.map_version {
+        add(
+            "onesum_cluster_map_version",
+            "The version of the cluster map that this node uses.",
+            version as f64,
         );
     }
     for (index, replica) in status.replicas.iter().enumerate() {

@@ -1,13 +1,17 @@
 //! Collects the status from the node's parts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_protocol::{ModelDigest, RoundNumber, TaskId};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView, ProcessId};
+use parking_lot::Mutex;
+use prometheus::Registry;
+use prometheus::proto::MetricFamily;
 use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
@@ -17,7 +21,7 @@ use crate::confirmation::DELAY_REASON;
 use crate::ingest::{Admission, Staging};
 use crate::lifecycle::Unready;
 use crate::memory::MemoryBudget;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, encode_families};
 use crate::probes::{LedgerProbe, StoreProbe};
 use crate::readiness::Readiness;
 use crate::replica_probe::ReplicaProbe;
@@ -33,6 +37,11 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
 /// It only reads the parts that it holds.
 pub(crate) struct StatusReporter {
     pub name: String,
+    /// `None` for the first task, which reports for the node.
+    pub task_name: Option<String>,
+    /// The reporters of the other tasks. It is empty unless this is the first.
+    pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
+    pub node_metrics: Registry,
     pub process: ProcessId,
     pub trust: LedgerTrust,
     pub has_models: bool,
@@ -71,9 +80,35 @@ impl StatusReporter {
             .await
     }
 
+    /// Succeeds if any task takes uploads, so that one that is halted keeps the node from no other's devices.
+    pub fn check_node_readiness(&self) -> Result<(), Unready> {
+        self.readiness.check_readiness().or_else(|reason| {
+            let is_ready = |other: &Arc<Self>| other.readiness.check_readiness().is_ok();
+            (self
+                .list_later_reporters()
+                .iter()
+                .any(is_ready)
+                .then_some(()))
+            .ok_or(reason)
+        })
+    }
+
+    fn list_later_reporters(&self) -> Vec<Arc<Self>> {
+        self.later_reporters.lock().values().cloned().collect()
+    }
+
     async fn collect_metrics(&self) -> Bytes {
+        let later = self.list_later_reporters();
+        let reporters = [self].into_iter().chain(later.iter().map(|other| &**other));
+        let mut families = join_all(reporters.map(Self::gather_task_metrics)).await;
+        families.push(self.node_metrics.gather());
+        encode_families(families.concat()).into()
+    }
+
+    async fn gather_task_metrics(&self) -> Vec<MetricFamily> {
         let (status, head) = (self.build_status(1).await, self.view.head());
         let gauges = collect_gauges(
+            self.task_name.as_deref(),
             &status,
             self.process,
             head.as_deref(),
@@ -81,7 +116,7 @@ impl StatusReporter {
             &self.staging,
             &self.memory_budget,
         );
-        self.metrics.encode_with(&gauges).into()
+        [self.metrics.gather(), gauges.gather()].concat()
     }
 
     async fn build_status(&self, outcome_count: usize) -> Status {

@@ -8,8 +8,8 @@ use onesum_state::ledger::Duty;
 use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{apply_timeout, wait_for_value};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, TestNode, crash, is_outcome_write};
 use crate::Aggregator;
@@ -115,7 +115,7 @@ async fn a_node_proves_inclusion_without_reading_the_member_list() {
 async fn a_stalled_finalizer_renews_its_lease_again_once_a_stage_ends() {
     let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
     let node = Aggregator::new(cluster.settings.clone(), cluster.open_dependencies(&faults));
-    let _tasks = JoinSet::from_iter(node.unwrap().tasks);
+    let _jobs = AbortOnDropHandle::new(tokio::spawn(crate::run_jobs(node.unwrap().jobs)));
     let list_write = faults.inject_always(Fault::BlockBefore, |call| {
         call.matches(CallKind::PutBlob, "results/")
     });

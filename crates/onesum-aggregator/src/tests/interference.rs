@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, get_code, is_outcome_write};
 use crate::lease::record_progress;
-use crate::parts::Parts;
+use crate::task_runtime::TaskRuntime;
 
 /// Waits until the leader has written the clock `write_count` more times, at least 0.5 s apart.
 async fn wait_for_ticks(cluster: &Cluster, write_count: u64) {
@@ -67,7 +67,7 @@ fn start_endless_duty(
     let workers = Arc::<Mutex<Vec<_>>>::default();
     let start_node = |index| {
         let dependencies = cluster.open_dependencies(&FaultInjector::new());
-        let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+        let node = TaskRuntime::create_first(cluster.settings.clone(), dependencies).unwrap();
         let workers = Arc::clone(&workers);
         AbortOnDropHandle::new(tokio::spawn(async move {
             let attempt = || async {

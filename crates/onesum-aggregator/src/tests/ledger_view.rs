@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, crash, get_code};
 use crate::StateError;
-use crate::parts::Parts;
+use crate::task_runtime::TaskRuntime;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
 
@@ -31,7 +31,8 @@ impl TestView {
     async fn start(cluster: &Cluster) -> Self {
         let faults = FaultInjector::new();
         let node =
-            Parts::new(cluster.settings.clone(), cluster.open_dependencies(&faults)).unwrap();
+            TaskRuntime::create_first(cluster.settings.clone(), cluster.open_dependencies(&faults))
+                .unwrap();
         let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
         node.view.refresh().await.unwrap();
         faults.take_calls();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_protocol::api;
+use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{
     AbortReason, DESCRIPTOR_LOOKAHEAD, Digest, Document, EpochChain, RoundNumber,
 };
@@ -19,9 +19,8 @@ use onesum_testing::{wait_for_value, wait_until_async};
 use tokio::sync::Notify;
 
 use super::halts::wait_for_reason;
-use super::harness::{Cluster, TestNode, crash};
+use super::harness::{Cluster, TestNode, crash, get_code, send};
 use super::joins::fetch_status;
-use crate::{AggregatorError, StateError};
 
 const FIRST_RECOVERED_ROUND: RoundNumber = RoundNumber(1_000_000_001);
 
@@ -209,21 +208,26 @@ async fn a_recovery_continues_the_state_in_the_stores_after_the_loss_of_the_ledg
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_recovery_ends_the_running_nodes_and_their_successors_complete_it_after_the_permits() {
+async fn a_recovery_restarts_the_task_in_each_running_node_and_is_completed_after_the_permits() {
     let mut cluster = Cluster::new(2);
     let old_node = cluster.start_node().await;
     cluster.fill_round(&old_node, 1).await;
     let marks = cluster.list_ledger_marks().await;
+    let path = api::build_outcome_path(RoundNumber::FIRST) + "?wait_ms=25000";
+    let long_poll = tokio::spawn(send(old_node.http.get(old_node.url.clone() + &path)));
     let request = cluster.begin_recovery(&[]).await;
-    let error = old_node.task.await.unwrap().unwrap_err();
-    assert!(
-        matches!(error, AggregatorError::State(StateError::EpochChanged)),
-        "{error}"
+    assert_eq!(
+        get_code(long_poll.await.unwrap()),
+        Some(ErrorCode::Unavailable)
     );
+    wait_until_async("the old runtime is freed", async || {
+        old_node.state.strong_count() == 0
+    })
+    .await;
 
     // Without permits, this could be a copy's ledger beside the live replicas.
     let nodes = [
-        cluster.spawn_node().await,
+        old_node,
         cluster.spawn_node().await,
         cluster.spawn_node().await,
     ];
@@ -299,7 +303,14 @@ async fn replicas_that_lose_their_disks_sign_no_second_genesis_for_a_restored_le
         .for_each(|replica| replica.wipe());
     cluster.ledger.restore_snapshot(&snapshot);
     let node = cluster.spawn_node().await;
-    let failures = node.state.upgrade().unwrap().metrics.step_failures.clone();
+    let failures = node
+        .state
+        .upgrade()
+        .unwrap()
+        .task
+        .metrics
+        .step_failures
+        .clone();
     wait_until_async("the genesis has failed twice", async || {
         failures.with_label_values(&["link"]).get() >= 2
     })

@@ -18,10 +18,10 @@ use super::harness::{Cluster, Phone, is_append};
 use super::validation::{count_signed_batches, prepare_faulty_phones};
 use crate::AggregatorError;
 use crate::commit::UploadFailure;
-use crate::parts::Parts;
+use crate::task_runtime::TaskRuntime;
 
 struct TestCommitter {
-    node: Arc<Parts>,
+    node: Arc<TaskRuntime>,
     faults: FaultInjector,
     round: Round,
     _tasks: [AbortOnDropHandle<Result<(), AggregatorError>>; 2],
@@ -31,7 +31,7 @@ impl TestCommitter {
     async fn start(cluster: &Cluster) -> Self {
         let faults = FaultInjector::new();
         let dependencies = cluster.open_dependencies(&faults);
-        let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+        let node = TaskRuntime::create_first(cluster.settings.clone(), dependencies).unwrap();
         let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run().err_into()));
         let head = node.view.refresh().await.unwrap();
         let announced = node
@@ -59,7 +59,11 @@ impl TestCommitter {
     ) -> impl Future<Output = Vec<Result<(), UploadFailure>>> + use<> {
         let mut uploads = Vec::new();
         for phone in phones {
-            let writer = self.node.staging.open_writer(&self.round, &phone.entry, 0);
+            let writer = self
+                .node
+                .task
+                .staging
+                .open_writer(&self.round, &phone.entry, 0);
             let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
             let body = writer.await.unwrap().receive(frames).await.unwrap();
             let verdict = (self.node.validation).validate_upload(&self.round, phone.entry, body);
@@ -83,7 +87,7 @@ impl TestCommitter {
 
     /// Returns the updates that it committed, and its void batches.
     fn get_counts(&self) -> (u64, u64) {
-        let metrics = &self.node.metrics;
+        let metrics = &self.node.task.metrics;
         (
             metrics.committed_updates.get(),
             metrics.append_conflicts.get(),

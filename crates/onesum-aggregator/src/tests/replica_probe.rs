@@ -9,13 +9,13 @@ use onesum_storage::{CommitStatus, Ledger};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::Cluster;
-use crate::parts::Parts;
+use crate::task_runtime::TaskRuntime;
 
 #[tokio::test(start_paused = true)]
 async fn status_follows_an_outcome_that_no_leader_has_relayed() {
     let cluster = Cluster::new(2);
     let dependencies = cluster.open_dependencies(&FaultInjector::new());
-    let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+    let node = TaskRuntime::create_first(cluster.settings.clone(), dependencies).unwrap();
     let _follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
     node.view.refresh().await.unwrap();
     node.lifecycle.mark_started();
@@ -46,7 +46,7 @@ async fn record_empty_round(cluster: &Cluster) {
     assert_ne!(status, CommitStatus::Conflict);
 }
 
-async fn assert_next_round(node: &Parts, expected: RoundNumber) {
+async fn assert_next_round(node: &TaskRuntime, expected: RoundNumber) {
     // The paused clock reaches the end of this sleep only when no task can run, and it stays far
     // below the probe interval.
     tokio::time::sleep(Duration::from_millis(1)).await;

@@ -51,7 +51,7 @@ async fn retries_of_a_complete_upload_get_its_receipt_without_a_second_body() {
         send_range(&node, phone, last_offset..phone.body.len()).await,
     ];
     wait_for_prefix(&node, phone, last_offset).await;
-    let staging = node.state.upgrade().unwrap().staging.clone();
+    let staging = node.state.upgrade().unwrap().task.staging.clone();
     assert_eq!(staging.measure_usage().slot_count, 2);
     blocked.release().await;
     for retry in retries {

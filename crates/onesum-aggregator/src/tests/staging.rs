@@ -153,7 +153,7 @@ async fn a_body_that_the_spill_disk_changes_after_its_validation_is_not_added() 
     let second_upload = node.spawn_upload(&phones[1]);
     let state = node.state.upgrade().unwrap();
     apply_timeout(state.commit_queue.wait_for_decided(1)).await;
-    state.staging.corrupt_spill_file();
+    state.task.staging.corrupt_spill_file();
     append.release().await;
 
     cluster.assert_receipt(&phones[0], &first_upload.await.unwrap().unwrap());

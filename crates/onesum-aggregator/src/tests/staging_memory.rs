@@ -8,7 +8,7 @@ use super::partial_upload::{send_prefix, wait_for_prefix};
 const SLAB_SIZE: usize = 16 << 20;
 
 fn count_allocated_bytes(node: &TestNode) -> usize {
-    let staging = &node.state.upgrade().unwrap().staging;
+    let staging = &node.state.upgrade().unwrap().task.staging;
     staging.measure_usage().allocated_bytes
 }
 

@@ -266,7 +266,7 @@ async fn a_second_store_that_is_down_stops_no_receipt_of_a_task_with_one() {
             .await;
     cluster.fill_round(&node, 30).await;
     cluster.add_store("blobs/1", "b").await;
-    let stores = node.state.upgrade().unwrap().blobs.stores().clone();
+    let stores = node.state.upgrade().unwrap().task.blobs.stores().clone();
     wait_for_value(async || (stores.list_store_ids().len() == 2).then_some(())).await;
     cluster.fill_round(&node, 30).await;
 }

@@ -223,9 +223,15 @@ async fn every_node_follows_stores_that_move_and_move_back() {
     let mut phones = cluster.fill_round(&first, 1_000).await;
     let originals = Vec::from_iter(cluster.stores.iter().map(MemoryBackend::create_snapshot));
     move_stores(&cluster, "blobs", "moved").await;
-    let checkpoint_count = cluster.count_blobs("checkpoints").await;
+    let list_checkpoints = async || {
+        let lists = cluster.stores.iter().map(|store| store.list("checkpoints"));
+        futures::future::try_join_all(lists).await.unwrap().concat()
+    };
+    let old_names = list_checkpoints().await;
     phones.extend(cluster.fill_round(&second, 1).await);
-    assert_eq!(cluster.count_blobs("checkpoints").await, checkpoint_count);
+    // A pass of maintenance that began before the move may still delete some.
+    let names = list_checkpoints().await;
+    assert!(names.iter().all(|name| old_names.contains(name)));
 
     move_stores(&cluster, "moved", "blobs").await;
     swap_disks(&cluster, &originals);

@@ -64,7 +64,14 @@ async fn a_release_waits_for_three_final_watermarks() {
     replicas[2..].iter().for_each(|replica| replica.stop());
     cluster.close_round().await;
 
-    let step_failures = node.state.upgrade().unwrap().metrics.step_failures.clone();
+    let step_failures = node
+        .state
+        .upgrade()
+        .unwrap()
+        .task
+        .metrics
+        .step_failures
+        .clone();
     wait_until_async("a finalization attempt has failed", async || {
         step_failures.with_label_values(&["finalize"]).get() > 0
     })

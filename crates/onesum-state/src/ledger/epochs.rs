@@ -1,15 +1,18 @@
 //! The changes of the ledger's links and epoch, and the evidence that demands a new epoch.
 
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Witness};
+use std::sync::Arc;
+
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Trust, Witness};
 use onesum_quorum::LinkRequest;
-use onesum_storage::{ClusterMap, Transaction};
+use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, delete_leases, put_schedule, require_unchanged};
 use super::keys;
-use super::links::LinkRecord;
-use super::map::get_round_duration;
+use super::links::{LedgerTrust, LinkRecord, Links};
+use super::map::{get_round_duration, read_map};
 use super::records::{Clock, Schedule};
 use super::versioned::Versioned;
+use crate::error::Result;
 
 /// Builds the transaction that gives an empty ledger `map`, the chain of `task` and the pending `genesis`,
 /// and opens the first round of the last epoch of `task`.
@@ -35,6 +38,37 @@ pub fn put_migrated_start(
     let transaction = (delete_rounds(transaction).delete(keys::LEGACY_EPOCHS))
         .put(keys::SCHEDULE, build_schedule(task, open_round).to_bytes());
     put_links(transaction, task, Some(genesis))
+}
+
+/// Gives a task other than the first its records in the ledger's epoch, if it lacks them. Returns the links
+/// under which it did so, or `None` while the replicas have yet to sign that epoch's link.
+///
+/// The first task records each link, and begins its own epoch in the same write.
+pub async fn open_later_task(ledger: &dyn Ledger, trust: &Trust) -> Result<Option<Arc<Links>>> {
+    loop {
+        let (trust, map) = (LedgerTrust::new(trust.clone()), read_map(ledger).await?);
+        let Some((record, map)) = ledger.get(keys::LINKS).await?.zip(map) else {
+            return Ok(None);
+        };
+        let links = trust.decode_links(&record)?;
+        if !links.has_epoch_link() {
+            return Ok(None);
+        }
+        let task = &links.trust.task;
+        let first_round = task.parameters().first_round;
+        let transaction = match Head::read(ledger, &trust).await? {
+            Some(head) if head.open_round() >= first_round => return Ok(Some(links)),
+            Some(head) => {
+                head.put_task_epoch(head.require_same_links(Transaction::new()), task, None)
+            }
+            None => put_schedule(
+                Transaction::new().require_absent(keys::SCHEDULE),
+                build_schedule(task, first_round),
+                Clock::start(get_round_duration(&map)),
+            ),
+        };
+        let _read_back = ledger.commit(transaction).await?;
+    }
 }
 
 impl Head {
@@ -74,18 +108,28 @@ impl Head {
         task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
     ) -> Transaction {
-        let mut transaction =
-            self.require_same_witnesses(self.require_same_links(Transaction::new()));
+        let transaction = put_links(self.require_same_links(Transaction::new()), task, None);
+        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
+        let mut lineage = self.get_lineage();
+        let transaction = match std::mem::take(&mut lineage.generation) {
+            0 => require_unchanged(transaction, keys::LINEAGE, &self.lineage),
+            _ => self.put_lineage(transaction, &lineage),
+        };
+        self.put_task_epoch(transaction, task, last_outcome)
+    }
+
+    /// Extends `transaction` by the part of [`Self::build_epoch_start`] that each task does for itself.
+    fn put_task_epoch(
+        &self,
+        transaction: Transaction,
+        task: &Task,
+        last_outcome: Option<&Certificate<Outcome>>,
+    ) -> Transaction {
+        let mut transaction = self.require_same_witnesses(transaction);
         // No replica or device accepts an outcome under a link that the chain of `task` lacks.
         if (self.last_certificate()).is_some_and(|last| last.verify(task).is_err()) {
             transaction = transaction.delete(keys::OUTCOME);
         }
-        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
-        let mut lineage = self.get_lineage();
-        transaction = match std::mem::take(&mut lineage.generation) {
-            0 => require_unchanged(transaction, keys::LINEAGE, &self.lineage),
-            _ => self.put_lineage(transaction, &lineage),
-        };
         let last_round = self.last_certificate().map(|last| last.statement.round());
         let unrecorded = (last_outcome.filter(|last| Some(last.statement.round()) > last_round))
             .map(|last| build_witness(last.clone()));
@@ -96,7 +140,7 @@ impl Head {
         let transaction = (transaction.delete(keys::ROLLBACK))
             .delete_prefix(keys::MODEL_PREFIX)
             .delete_prefix(keys::NODE_PREFIX);
-        self.put_first_round(put_links(transaction, task, None), task)
+        self.put_first_round(transaction, task)
     }
 
     /// Extends `transaction` to fail if the chain or the pending link has changed.

@@ -86,6 +86,21 @@ pub(crate) const UNCOUNTED_MERGE: &str = "uncounted-merge";
 pub(crate) const RESTORED_REVOCATIONS: &str = "restored-revocations";
 pub(crate) const ROUND_PREFIX: &str = "rounds/";
 
+/// The keys of the deployment. A [`TaskLedger`](super::TaskLedger) prefixes every other.
+pub(crate) const SHARED_PREFIXES: [&str; 11] = [
+    DECISION_CLOCK,
+    LINEAGE,
+    LINKS,
+    LOG_STATE,
+    MAP,
+    REINSTATED_PREFIX,
+    REVOCATION_FENCE,
+    REVOCATION_SHARD_PREFIX,
+    REVOCATIONS,
+    REVOKED_PREFIX,
+    UNCOUNTED_MERGE,
+];
+
 pub(crate) fn get_lease_key(duty: Duty) -> &'static str {
     match duty {
         Duty::Announce => "head/announcer",

@@ -21,6 +21,7 @@ mod retention;
 mod revocations;
 mod round_log;
 mod round_records;
+mod task_ledger;
 mod transaction;
 mod versioned;
 mod view;
@@ -37,7 +38,7 @@ pub use decisions::{
     Baseline, CommandHistory, Decision, DecisionVersion, Decisions, hash_revoked_devices,
 };
 pub(crate) use epochs::build_halt;
-pub use epochs::{build_ledger_start, build_witness, put_migrated_start};
+pub use epochs::{build_ledger_start, build_witness, open_later_task, put_migrated_start};
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub(crate) use head::require_unchanged;
@@ -59,6 +60,7 @@ pub use round_records::{
     delete_finished_round, delete_refusals, has_abort_request, read_announcement,
     read_range_records, read_refusals,
 };
+pub use task_ledger::{TaskLedger, build_task_prefix};
 pub use transaction::run_transaction;
 pub use versioned::{Versioned, decode_migrated};
 pub use view::LedgerView;

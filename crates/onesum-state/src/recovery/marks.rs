@@ -19,7 +19,6 @@ use tokio::sync::OnceCell;
 use super::marked_map::MarkedMap;
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
-use crate::access::Dependencies;
 use crate::error::{LedgerMismatch, Result, StateError, StepError};
 use crate::ledger::{Head, LedgerTrust, Lineage, build_halt, run_transaction};
 
@@ -41,7 +40,7 @@ pub struct LedgerMarks {
     pub quorum: Quorum,
     /// The ledger that is compared.
     pub ledger: Arc<dyn Ledger>,
-    /// See [`Dependencies::ledger_endpoints`].
+    /// See [`Dependencies::ledger_endpoints`](crate::Dependencies::ledger_endpoints).
     pub ledger_endpoints: Vec<String>,
     /// The stores, which hold the cluster maps that marks name.
     pub stores: StoreSet,
@@ -51,14 +50,21 @@ pub struct LedgerMarks {
 
 impl LedgerMarks {
     /// Returns a handle that signs marks with `receipt_key`. It makes no call.
-    pub fn new(trust: LedgerTrust, receipt_key: SigningKey, dependencies: &Dependencies) -> Self {
+    pub fn new(
+        trust: LedgerTrust,
+        receipt_key: SigningKey,
+        quorum: Quorum,
+        ledger: Arc<dyn Ledger>,
+        ledger_endpoints: Vec<String>,
+        stores: StoreSet,
+    ) -> Self {
         Self {
             trust,
             receipt_key,
-            quorum: dependencies.quorum.clone(),
-            ledger: dependencies.ledger.clone(),
-            ledger_endpoints: dependencies.ledger_endpoints.clone(),
-            stores: dependencies.blobs.stores().clone(),
+            quorum,
+            ledger,
+            ledger_endpoints,
+            stores,
             ledger_id: OnceCell::new(),
             watermark_signers: WatermarkSigners::default(),
         }

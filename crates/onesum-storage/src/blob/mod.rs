@@ -9,6 +9,7 @@ mod health;
 mod hedge;
 mod map_blobs;
 mod name;
+mod prefix;
 mod repair;
 mod server;
 mod silence;

@@ -100,7 +100,11 @@ pub(super) async fn compute_digest(content: &Bytes) -> [u8; 32] {
 
 /// Returns whether `name` belongs to one store instead of the archive, whose listings omit it.
 pub(super) fn is_internal_blob(name: &BlobName) -> bool {
-    let top_directory = name.directory.split('/').next();
+    is_internal_directory(&name.directory)
+}
+
+pub(super) fn is_internal_directory(directory: &str) -> bool {
+    let top_directory = directory.split('/').next();
     matches!(top_directory, Some(HEALTH_DIRECTORY | MAP_DIRECTORY))
 }
 

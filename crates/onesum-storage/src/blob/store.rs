@@ -90,6 +90,14 @@ impl BlobStore {
         }
     }
 
+    /// Returns the archive of [`StoreSet::with_prefix`].
+    pub fn with_prefix(&self, prefix: &str) -> Self {
+        Self {
+            stores: self.stores.with_prefix(prefix),
+            ..self.clone()
+        }
+    }
+
     /// All stores, including those outside the archive.
     pub fn stores(&self) -> &StoreSet {
         &self.stores

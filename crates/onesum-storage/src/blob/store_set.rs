@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::RwLock;
 
 use super::hedge::HedgeDelay;
+use super::prefix::PrefixedBackend;
 use super::store_client::StoreClient;
 use super::store_list::StoreList;
 use super::{Backend, BlobError, VolumeOpener};
@@ -91,6 +92,24 @@ impl StoreSet {
         let list = StoreList::new(None, clients.collect(), archive_ids);
         *stores.0.list.write() = Some(Arc::new(list));
         Ok(stores)
+    }
+
+    /// Returns a set without a map, whose blobs are below `prefix` on each store. `prefix` ends with `/`.
+    pub fn with_prefix(&self, prefix: &str) -> Self {
+        let (wrap_inner, prefix) = (self.0.options.wrap_backend.clone(), prefix.to_owned());
+        let wrap_backend = move |id, backend| {
+            let inner = match &wrap_inner {
+                Some(wrap_inner) => wrap_inner(id, backend),
+                None => backend,
+            };
+            let prefix = prefix.clone();
+            Arc::new(PrefixedBackend { inner, prefix }) as _
+        };
+        let options = StoreOptions {
+            wrap_backend: Some(Arc::new(wrap_backend)),
+            ..self.0.options.clone()
+        };
+        Self::new(self.0.opener.clone(), options)
     }
 
     /// Makes the stores those of `map`, unless a later version of the same cluster's map was applied.

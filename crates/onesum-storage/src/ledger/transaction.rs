@@ -70,6 +70,20 @@ impl Transaction {
         self.add_operation(Operation::DeletePrefix { prefix })
     }
 
+    /// Replaces each key and prefix by what `map_key` returns for it.
+    pub fn map_keys(mut self, map_key: impl Fn(&str) -> String) -> Self {
+        let condition_keys = self
+            .conditions
+            .iter_mut()
+            .map(|condition| &mut condition.key);
+        let operation_keys = self.operations.iter_mut().map(|operation| match operation {
+            Operation::Put { key, .. } | Operation::Delete { key } => key,
+            Operation::DeletePrefix { prefix } => prefix,
+        });
+        (condition_keys.chain(operation_keys)).for_each(|key| *key = map_key(key));
+        self
+    }
+
     /// Rejects what etcd would reject, so that all ledgers accept the same transactions.
     pub(crate) fn validate(&self) -> Result<(), LedgerError> {
         let reject = |reason| Err(LedgerError::InvalidTransaction(reason));

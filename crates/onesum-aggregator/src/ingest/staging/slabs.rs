@@ -54,6 +54,11 @@ impl Slabs {
         }
     }
 
+    /// Changes the bounds. Memory above them is returned at the end of a period in which it is free.
+    pub fn set_bounds(&mut self, min_chunk_count: usize, max_chunk_count: usize) {
+        (self.min_chunk_count, self.max_chunk_count) = (min_chunk_count, max_chunk_count);
+    }
+
     pub fn count_allocated_bytes(&self) -> usize {
         self.chunk_count * self.chunk_size
     }

@@ -10,11 +10,15 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crc_fast::crc32_iscsi;
 use onesum_fs::{Mount, read_mount};
 use parking_lot::Mutex;
+
+use crate::config::StagingConfig;
+use crate::error::AggregatorError;
 
 /// The unit of allocation, hashing and addition. A chunk of the sum and one of a body fit in L2.
 pub(crate) const CHUNK_SIZE: usize = 256 << 10;
@@ -25,7 +29,8 @@ const BLOCK_SIZE: usize = 4 << 10;
 /// The disk is hung once calls have been pending this long, and none has returned.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) struct SpillFile {
+/// All tasks of a node share one.
+pub(crate) struct SpillFile {
     file: File,
     directory: PathBuf,
     /// That of `directory` when `file` was created.
@@ -36,7 +41,7 @@ pub(super) struct SpillFile {
 }
 
 /// A chunk in the file.
-pub(super) struct SpilledChunk {
+pub(crate) struct SpilledChunk {
     index: SpillIndex,
     checksums: Box<[u32]>,
 }
@@ -56,7 +61,17 @@ struct Allocation {
 }
 
 impl SpillFile {
-    pub fn create(directory: &Path) -> io::Result<Self> {
+    pub fn create_shared(config: &StagingConfig) -> Result<Arc<Self>, AggregatorError> {
+        let directory = &config.spill_directory;
+        Self::create(directory).map(Arc::new).map_err(|error| {
+            let directory = directory.display();
+            AggregatorError::Config(format!(
+                "cannot use staging.spill_directory {directory}: {error}"
+            ))
+        })
+    }
+
+    fn create(directory: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(directory)?;
         Ok(Self {
             file: tempfile::tempfile_in(directory)?,
@@ -158,11 +173,6 @@ impl SpillFile {
 
     pub fn free(&self, chunk: SpilledChunk) {
         self.allocation.lock().free_indexes.push(chunk.index);
-    }
-
-    pub fn count_used_chunks(&self) -> usize {
-        let allocation = self.allocation.lock();
-        allocation.chunk_count - allocation.free_indexes.len() - allocation.failed_indexes.len()
     }
 
     fn track_call(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {

@@ -20,6 +20,7 @@ use super::{
     CHUNK_SIZE, StagedBody, Staging, StagingError, compute_max_upload_size, compute_slot_overhead,
 };
 use crate::config::StagingConfig;
+use crate::ingest::{SpillFile, StagingQuota};
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
 const SEED_COUNT: u64 = 100;
@@ -115,7 +116,12 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
             spill_bytes: (further_chunk_count - shared_chunk_count) * chunk_size,
             spill_directory: directory.path().to_owned(),
         };
-        let staging = Staging::new(&config, memory_bytes, task).unwrap();
+        let staging = Staging::new(
+            SpillFile::create_shared(&config).unwrap(),
+            StagingQuota::new(&config, memory_bytes, 1.0),
+            task,
+        )
+        .unwrap();
         staging.set_round_duration(Duration::from_secs(180));
         let mut run = Run {
             seed,

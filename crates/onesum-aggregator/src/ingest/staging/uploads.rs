@@ -14,10 +14,10 @@ use tokio::time::timeout;
 use super::body::PartialBody;
 use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
-use super::pool::{ChunkPool, Slot, Usage};
+use super::pool::{ChunkPool, Slot, StagingQuota, Usage};
+use super::spill::SpillFile;
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use super::waiting::{UploadKey, WaitingDevices};
-use crate::config::StagingConfig;
 use crate::error::Result;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,8 +56,8 @@ enum DeviceState {
 }
 
 impl Staging {
-    pub fn new(config: &StagingConfig, memory_bytes: u64, task: &Task) -> Result<Self> {
-        let pool = Arc::new(ChunkPool::new(config, memory_bytes, task)?);
+    pub fn new(spill_file: Arc<SpillFile>, quota: StagingQuota, task: &Task) -> Result<Self> {
+        let pool = Arc::new(ChunkPool::new(spill_file, quota, task)?);
         Ok(Self {
             pool,
             round_duration: Mutex::default(),
@@ -65,6 +65,12 @@ impl Staging {
             waiting: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
+    }
+
+    /// Applies to later uploads. Open ones keep their slots, even above `quota`.
+    pub fn set_quota(&self, quota: StagingQuota) {
+        self.pool.set_quota(quota);
+        self.pool.release_unused_memory();
     }
 
     /// The most uploads that can be open or queued at once.

@@ -38,7 +38,7 @@ async fn no_frame_of_a_body_keeps_its_read_buffer() {
         });
         let request = Request::builder().method(method).uri(path);
         let request = request.body(Body::from_stream(frames)).unwrap();
-        let router = node.state.upgrade().unwrap().build_router();
+        let router = node.tasks.build_router();
         let Ok(response) = router.oneshot(request).await;
         assert_eq!(response.status(), StatusCode::BAD_REQUEST);
         assert_eq!(max_frame_count.load(Ordering::Relaxed), 1);

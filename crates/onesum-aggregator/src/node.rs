@@ -1,0 +1,160 @@
+//! What outlives a restart of a task: the process's connections and budgets, and each task's share of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use onesum_protocol::{Digest, MigrationRequired, TaskId, Trust, UrlKey};
+use onesum_quorum::Quorum;
+use onesum_state::ledger::{Revocations, TaskLedger, build_task_prefix};
+use onesum_state::metered::CallMeter;
+use onesum_state::retry::FailureLog;
+use onesum_state::{Dependencies, WallClock};
+use onesum_storage::{BlobStore, Ledger};
+use parking_lot::Mutex;
+use prometheus::Registry;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Settings;
+use crate::error::{AggregatorError, Result};
+use crate::ingest::{SpillFile, Staging, StagingQuota};
+use crate::jitter::Jitter;
+use crate::memory::MemoryBudget;
+use crate::metrics::{Metrics, create_task_registry, register_process_metrics};
+use crate::probes::{LedgerProbe, StoreProbe};
+use crate::status::StatusReporter;
+
+/// What all tasks of one process share.
+pub(crate) struct NodeContext {
+    /// Its `trust` is that of the first task.
+    pub settings: Settings,
+    /// The plan for the first task alone.
+    pub memory_budget: MemoryBudget,
+    ledger: Arc<dyn Ledger>,
+    pub ledger_endpoints: Vec<String>,
+    blobs: BlobStore,
+    quorum: Quorum,
+    pub jitter: Jitter,
+    pub wall_clock: WallClock,
+    /// The metrics of the process, and of its calls to the ledger, the stores and the replicas.
+    pub metrics_registry: Registry,
+    /// Cancelled when the process is asked to stop.
+    pub draining: CancellationToken,
+    /// A confined process can create no file after its start.
+    spill_file: Arc<SpillFile>,
+    /// The first task keeps these three current.
+    pub revocations: Arc<Revocations>,
+    pub ledger_probe: Arc<LedgerProbe>,
+    pub store_probe: Arc<StoreProbe>,
+    /// The epoch in which the first task has compared the deployment's records with the replicas.
+    pub checked_epoch: watch::Sender<Option<Digest>>,
+    /// The reporter of each running task but the first.
+    pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
+}
+
+/// One task's part of a [`NodeContext`].
+pub(crate) struct TaskContext {
+    /// The label of its metrics. The first task has none, and no prefix in the ledger or the stores.
+    pub name: Option<String>,
+    pub trust: Trust,
+    pub url_key: UrlKey,
+    pub has_models: bool,
+    pub ledger: Arc<dyn Ledger>,
+    pub blobs: BlobStore,
+    pub quorum: Quorum,
+    pub memory_budget: MemoryBudget,
+    pub staging: Arc<Staging>,
+    pub metrics: Metrics,
+    pub certification_meter: CallMeter,
+    pub failures: FailureLog,
+}
+
+impl NodeContext {
+    pub fn new(settings: Settings, dependencies: Dependencies) -> Result<Self> {
+        let Dependencies {
+            ledger,
+            ledger_endpoints,
+            blobs,
+            quorum,
+            rng,
+            wall_clock,
+            call_metrics,
+        } = dependencies;
+        let jitter = Jitter::new(rng);
+        let blobs = blobs.with_reader_index(jitter.draw_value(0..=usize::from(u16::MAX)));
+        register_process_metrics(&call_metrics.registry);
+        Ok(Self {
+            memory_budget: MemoryBudget::from_settings(&settings)?,
+            spill_file: SpillFile::create_shared(&settings.staging)?,
+            revocations: Revocations::new(ledger.clone()).into(),
+            ledger_probe: Arc::default(),
+            store_probe: StoreProbe::new(blobs.stores().clone()).into(),
+            metrics_registry: call_metrics.registry,
+            draining: CancellationToken::new(),
+            checked_epoch: watch::Sender::default(),
+            later_reporters: Arc::default(),
+            settings,
+            ledger,
+            ledger_endpoints,
+            blobs,
+            quorum,
+            jitter,
+            wall_clock,
+        })
+    }
+
+    /// Returns the context of the deployment's first task, with all of the staging budget.
+    pub fn open_first_task(&self) -> Result<TaskContext> {
+        let config = &self.settings.staging;
+        let quota = StagingQuota::new(config, self.memory_budget.staging_bytes, 1.0);
+        self.open_task(None, self.settings.trust.clone(), self.memory_budget, quota)
+    }
+
+    /// Returns the context of the task of `trust`. Only the first task has no `name`.
+    pub fn open_task(
+        &self,
+        name: Option<String>,
+        trust: Trust,
+        memory_budget: MemoryBudget,
+        quota: StagingQuota,
+    ) -> Result<TaskContext> {
+        let task_id = trust.task.id();
+        let (ledger, blobs, quorum) = match name {
+            None => (self.ledger.clone(), self.blobs.clone(), self.quorum.clone()),
+            Some(_) => (
+                Arc::new(TaskLedger::new(self.ledger.clone(), task_id)) as _,
+                self.blobs.with_prefix(&build_task_prefix(task_id)),
+                self.quorum.with_trust(trust.clone()),
+            ),
+        };
+        let registry = create_task_registry(name.as_deref());
+        let certification_meter = CallMeter::register(
+            &registry,
+            "validation",
+            "certifications of a batch, with their wait for the replicas",
+            None,
+        );
+        let metrics = Metrics::new(registry);
+        metrics.register_false_replies(quorum.clone());
+        Ok(TaskContext {
+            url_key: trust.url_key.ok_or(MigrationRequired)?,
+            has_models: trust.has_models.ok_or(AggregatorError::HasModelsMissing)?,
+            staging: Staging::new(self.spill_file.clone(), quota, &trust.task)?.into(),
+            failures: FailureLog::new(metrics.step_failures.clone()),
+            name,
+            trust,
+            ledger,
+            blobs,
+            quorum,
+            memory_budget,
+            metrics,
+            certification_meter,
+        })
+    }
+}
+
+impl TaskContext {
+    pub fn is_first(&self) -> bool {
+        self.name.is_none()
+    }
+}
