@@ -42,8 +42,10 @@ def verify_entries(context: EntryContext, entries: Sequence[Entry]) -> bytes:
     total = IDENTITY
     for start in range(0, len(entries), _BATCH_SIZE):
         batch = entries[start : start + _BATCH_SIZE]
-        has_valid_signatures = are_valid_signatures(
-            item for entry in batch for item in _list_signatures(context, entry)
+        signatures = [_list_signatures(context, entry) for entry in batch]
+        # A credential does not name its issuer, so only one candidate can be checked in a batch.
+        has_valid_signatures = all(len(items) == 2 for items in signatures) and (
+            are_valid_signatures(item for items in signatures for item in items)
         )
         verify = _verify_fields if has_valid_signatures else verify_entry
         for index, entry in enumerate(batch, start):
@@ -58,8 +60,9 @@ def verify_entries(context: EntryContext, entries: Sequence[Entry]) -> bytes:
 def verify_entry(context: EntryContext, entry: Entry) -> Point:
     """Runs every entry check in order, and returns the entry's commitment, or the identity in version 3."""
     _verify_version(context, entry)
-    credential, statement = _list_signatures(context, entry)
-    require(is_valid_signature(*credential), "credential", "enrolment_key did not sign it")
+    *credentials, statement = _list_signatures(context, entry)
+    is_enrolled = any(is_valid_signature(*credential) for credential in credentials)
+    require(is_enrolled, "credential", "no enrolment key of the round signed it")
     require(
         is_valid_signature(*statement),
         "entry_signature",
@@ -77,8 +80,9 @@ def is_selected(context: EntryContext, device_id: bytes) -> bool:
 def _list_signatures(context: EntryContext, entry: Entry) -> list[SignedDigest]:
     enrolment = derive_key("onesum v1 enrolment", entry.device_id + entry.device_key)
     statement = context.compute_statement_digest(entry.signed_bytes)
+    keys = context.task.list_enrolment_keys(context.descriptor.round)
     return [
-        SignedDigest(context.task.enrolment_key, enrolment, entry.credential_signature),
+        *(SignedDigest(key, enrolment, entry.credential_signature) for key in keys),
         SignedDigest(entry.device_key, statement, entry.signature),
     ]
 

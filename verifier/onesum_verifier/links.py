@@ -14,6 +14,7 @@ from .votes import OWNER_THRESHOLD, Vote, compute_quorum_size, read_votes, verif
 
 MAX_TASK_COUNT = 64
 MAX_MEASUREMENT_COUNT = 16
+MAX_ENROLMENT_KEY_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -116,7 +117,7 @@ def _verify_link(trust: Trust, previous: Link | None, signed: SignedLink, name: 
             deployment_id=task.digest,
             voting_keys=task.voting_keys,
             owner_keys=trust.owner_keys,
-            enrolment_key=task.enrolment_key,
+            enrolment_keys=[task.enrolment_key],
         )
     )
     require(
@@ -158,10 +159,11 @@ def _verify_link(trust: Trust, previous: Link | None, signed: SignedLink, name: 
 def _is_valid_roster(roster: Roster) -> bool:
     key_lists = [
         roster.voting_keys + roster.owner_keys,
-        [*roster.platform_keys, roster.enrolment_key],
+        [*roster.platform_keys, *roster.enrolment_keys],
     ]
     return (
         len(roster.voting_keys) == len(roster.platform_keys) in REPLICA_COUNTS
+        and 1 <= len(roster.enrolment_keys) <= MAX_ENROLMENT_KEY_COUNT
         and 1 <= len(roster.measurements) <= MAX_MEASUREMENT_COUNT
         and all(len(set(keys)) == len(keys) and all(map(is_strong_key, keys)) for keys in key_lists)
     )
@@ -174,8 +176,7 @@ def _is_successor(current: Roster, roster: Roster) -> bool:
     )
     used_keys = {*current.voting_keys, *current.platform_keys}
     return (
-        (roster.deployment_id, roster.enrolment_key)
-        == (current.deployment_id, current.enrolment_key)
+        roster.deployment_id == current.deployment_id
         and len(pairs) >= len(old_pairs)
         and all(
             [pair] == old_pairs[i : i + 1] or used_keys.isdisjoint(pair)
@@ -221,7 +222,7 @@ def _read_signed_link(reader: Reader) -> SignedLink:
         voting_keys=read_keys(),
         owner_keys=[reader.read_bytes(32) for _ in range(OWNER_COUNT)],
         platform_keys=read_keys(),
-        enrolment_key=reader.read_bytes(32),
+        enrolment_keys=read_keys(),
         measurements=read_keys(),
     )
     kind = LinkKind(reader.read_tag("link kind", len(LinkKind)))

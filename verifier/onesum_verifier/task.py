@@ -13,6 +13,9 @@ from .layout_v2 import Parameters
 MIN_MEMBER_COUNT = 1000
 ROUNDS_PER_RECOVERY = 10**9
 
+# The number of rounds that are described at any time.
+LOOKAHEAD = 8
+
 
 @dataclass(frozen=True)
 class Floats:
@@ -49,7 +52,7 @@ class Roster:
     voting_keys: list[bytes]
     owner_keys: list[bytes]
     platform_keys: list[bytes]
-    enrolment_key: bytes
+    enrolment_keys: list[bytes]
     measurements: list[bytes]
 
 
@@ -158,6 +161,22 @@ class Task:
             return False
         is_skipped = self.epoch.boundary.gap_start <= round_number < self.first_round
         return is_skipped or self.predecessor.is_in_gap(round_number)
+
+    def list_enrolment_keys(self, round_number: int) -> list[bytes]:
+        """Returns the enrolment keys of every link under which `round_number` could take uploads."""
+        if not self.links:
+            return [self.enrolment_key]
+        keys: list[bytes] = []
+        for link, successor in zip(self.links, [*self.links[1:], None], strict=True):
+            has_ended = (
+                successor is not None
+                and successor.kind is LinkKind.ROSTER_CHANGE
+                and successor.boundaries[self.digest].first_round + LOOKAHEAD <= round_number
+            )
+            first_round = link.boundaries[self.digest].first_round
+            if first_round <= round_number in link.rounds and not has_ended:
+                keys += [key for key in link.roster.enrolment_keys if key not in keys]
+        return keys
 
     def get_round_task(self, round_number: int) -> "Task":
         """Returns the task of a round (spec/stored-protocol.md#the-task-of-a-round)."""

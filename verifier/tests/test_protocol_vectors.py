@@ -1,6 +1,6 @@
 """Checks every version's protocol.json against the specification."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 from vectors import (
@@ -167,7 +167,11 @@ def test_batch_agrees_with_single_verification(suite: Suite, case: Case) -> None
 
 @parametrize_cases("results")
 def test_result(suite: Suite, case: Case) -> None:
-    assert find_failing_check(lambda: verify_result(suite.trust, case)) == case["failing_step"]
+    trust = suite.trust
+    if "epochs" in case:
+        file_trust = replace(trust, task=replace(trust.task, links=()))
+        trust = links.verify_chain(file_trust, links.decode_chain(get_bytes(case, "epochs")))
+    assert find_failing_check(lambda: verify_result(trust, case)) == case["failing_step"]
 
 
 @pytest.mark.parametrize("case", PROTOCOL_V2["migrated_results"], ids=get_name)

@@ -161,10 +161,11 @@ impl Participant {
     }
 
     /// Checks and stores the enrolment authority's reply. An invalid one changes nothing.
+    /// After a rotation of the enrolment key, call [`Self::find_round`] first, which learns the new key.
     pub fn install_credential(&self, credential: Vec<u8>) -> Result<(), OnesumError> {
         let credential = Credential::from_bytes(&credential)
             .map_err(|error| OnesumError::InvalidCredential(error.to_string()))?;
-        if !credential.is_issued_by(self.trust.task.parameters().enrolment_key) {
+        if !self.load_trust()?.task.accepts_credential(&credential) {
             return Err(ClientError::ForeignCredential.into());
         }
         let mut device = self.device.lock();

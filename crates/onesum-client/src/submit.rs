@@ -89,6 +89,10 @@ impl Client {
         let client = self.with_device(Arc::clone(&store));
         // The history may name an epoch that only the witness has.
         client.load_witness().await?;
+        // A rotation that this device has not seen may have added the key of its credential.
+        if !(self.get_latest_trust().task).accepts_credential(store.device().credential()) {
+            client.fetch_epochs().await?;
+        }
         let (trust, reader, model) = (self.get_latest_trust(), Arc::clone(&store), options.model);
         let (update, checked, mut history) = run_blocking(move || {
             let checked = check_update(&trust.task, reader.device(), &update, model)?;

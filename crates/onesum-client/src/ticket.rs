@@ -354,6 +354,10 @@ pub(crate) fn prepare_checked_upload(
         .map(|noise| compute_round_zcdp(round.task(), noise))
         .transpose()?;
     let device = store.device();
+    // The announcement can have shown that the credential's key is retired.
+    if !round.task().accepts_credential(device.credential()) {
+        return Err(ClientError::ForeignCredential);
+    }
     let mut attempt = Attempt {
         task_digest: round.task().digest(),
         round: round.number(),

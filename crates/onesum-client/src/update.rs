@@ -103,10 +103,7 @@ pub(crate) fn check_update(
         check_noise(task, noise)?;
     }
     let is_clipped = onesum_protocol::check_update(task, update)?;
-    if !device
-        .credential()
-        .is_issued_by(task.parameters().enrolment_key)
-    {
+    if !task.accepts_credential(device.credential()) {
         return Err(ClientError::ForeignCredential);
     }
     let values_hash = hash_update(device.signing_key(), values);

@@ -1,13 +1,15 @@
-//! The enrolment authority: one credential per real device.
+//! The enrolment authority: one credential per real device, and the rotation of its key.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use onesum_client::DeviceFile;
-use onesum_protocol::{Credential, Device, DeviceId, Document, PublicKey, SigningKey};
+use onesum_protocol::{Credential, Device, DeviceId, Document, PublicKey, Roster, SigningKey};
 use rayon::prelude::*;
 
 use crate::deployment::find_authority_directory;
-use crate::{ClusterError, files, layout, secrets};
+use crate::roster_change::RosterChangeFile;
+use crate::{ClusterError, Deployment, LinkOptions, files, layout, secrets};
 
 /// Issues credentials with a deployment's enrolment key.
 #[derive(Clone)]
@@ -24,18 +26,18 @@ impl Enroller {
         if let Some(path) = secrets::list_original_secrets(directory).next() {
             return Err(ClusterError::OriginalSecretRemains(path));
         }
-        let path = find_authority_directory(directory)?.join(layout::ENROLMENT_KEY_FILE);
+        let authority_directory = find_authority_directory(directory)?;
+        let path = authority_directory.join(layout::ENROLMENT_KEY_FILE);
         let key = files::read_key(&path)?;
-        if key.public_key()
-            != files::read_trust(directory)?
-                .task
-                .parameters()
-                .enrolment_key
-        {
-            return Err(ClusterError::from_contents(
-                &path,
-                "it is not the enrolment_key of the trust file",
-            ));
+        // No node need be running, so the last roster that this authority has proposed stands for the current one.
+        let enrolment_keys = match RosterChangeFile::read_last(&authority_directory)? {
+            Some(file) => file.request.to_proposal().roster.enrolment_keys,
+            None => files::read_trust(directory)?.task.enrolment_keys().to_vec(),
+        };
+        if !enrolment_keys.contains(&key.public_key()) {
+            let reason =
+                "it is not the enrolment_key of the trust file, or of the last roster change";
+            return Err(ClusterError::from_contents(&path, reason));
         }
         Ok(Self { key })
     }
@@ -95,6 +97,41 @@ impl Enroller {
         );
         files::write_new_file(&path, credential.to_bytes(), files::Mode::Public)?;
         Ok(path)
+    }
+}
+
+impl Deployment {
+    /// Adds a new enrolment key to the roster, and makes it the one that [`Enroller`] uses. The old key's
+    /// credentials stay valid. The call can be repeated after a failure.
+    pub async fn rotate_enrolment_key(
+        &self,
+        options: &LinkOptions<'_>,
+    ) -> Result<(), ClusterError> {
+        let session = self.connect_replicas(options, &[]).await?;
+        let staged_path = (self.authority_directory).join(layout::STAGED_ENROLMENT_KEY_FILE);
+        let new_key = files::read_or_generate_key(&staged_path)?.public_key();
+        let add_key = |roster: &mut Roster| {
+            if !roster.enrolment_keys.contains(&new_key) {
+                roster.enrolment_keys.insert(0, new_key);
+            }
+        };
+        self.change_roster(&session, options, add_key).await?;
+        let path = self.authority_directory.join(layout::ENROLMENT_KEY_FILE);
+        fs::rename(&staged_path, path).map_err(files::map_io_error("rename", &staged_path))?;
+        files::sync_filesystem(&self.directory)
+    }
+
+    /// Removes every enrolment key but the authority's from the roster. Their credentials get no further receipt.
+    pub async fn retire_enrolment_key(
+        &self,
+        options: &LinkOptions<'_>,
+    ) -> Result<(), ClusterError> {
+        let path = self.authority_directory.join(layout::ENROLMENT_KEY_FILE);
+        let kept_key = files::read_key(&path)?.public_key();
+        let session = self.connect_replicas(options, &[]).await?;
+        let retire_keys =
+            |roster: &mut Roster| roster.enrolment_keys.retain(|key| *key == kept_key);
+        self.change_roster(&session, options, retire_keys).await
     }
 }
 

@@ -58,6 +58,15 @@ pub(crate) fn read_key(path: &Path) -> Result<SigningKey, ClusterError> {
     SigningKey::from_file_bytes(&bytes).map_err(|error| ClusterError::from_contents(path, error))
 }
 
+/// Reads the key at `path`, after durably generating it if that file is missing.
+pub(crate) fn read_or_generate_key(path: &Path) -> Result<SigningKey, ClusterError> {
+    if !path.exists() {
+        let contents = SigningKey::generate().to_file_bytes();
+        replace_files(&[path.to_owned()], &contents, Mode::Secret)?;
+    }
+    read_key(path)
+}
+
 /// Replaces `path` atomically: a reader sees the old contents or the new. [`sync_filesystem`]
 /// makes the new contents durable.
 pub(crate) fn write_file(

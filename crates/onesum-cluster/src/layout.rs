@@ -62,6 +62,7 @@ pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const NEW_REPLICAS_FILE: &str = "new-replicas.toml";
 pub(crate) const STAGED_OWNERS_DIRECTORY: &str = "staged-owners";
+pub(crate) const STAGED_ENROLMENT_KEY_FILE: &str = "enrolment.staged.key";
 pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";

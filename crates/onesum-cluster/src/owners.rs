@@ -23,15 +23,9 @@ impl Deployment {
         let staged_directory = self
             .authority_directory
             .join(layout::STAGED_OWNERS_DIRECTORY);
-        files::create_private_directory(&staged_directory)?;
-        let mut new_keys = Vec::new();
-        for path in layout::OWNER_KEY_FILES.map(|name| staged_directory.join(name)) {
-            if !path.exists() {
-                files::write_new_file(&path, SigningKey::generate().to_file_bytes(), Mode::Secret)?;
-            }
-            new_keys.push(files::read_key(&path)?);
-        }
-        files::sync_filesystem(&self.directory)?;
+        let new_keys = (layout::OWNER_KEY_FILES.iter())
+            .map(|name| files::read_or_generate_key(&staged_directory.join(name)))
+            .collect::<Result<Vec<_>, _>>()?;
         let owner_keys = std::array::from_fn(|index| new_keys[index].public_key());
         (self.change_roster(&session, options, |roster| {
             roster.authorities.owner_keys = owner_keys

@@ -1,10 +1,12 @@
 //! What every command that changes the roster does: it connects, has the owners sign, gets the hosts'
 //! permits, and waits until a quorum of replicas has decided. No round pauses.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_admin::{Admin, AdminError};
+use onesum_fs::ignore_not_found;
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Roster, SigningKey};
 use onesum_quorum::LinkRequest;
 
@@ -46,6 +48,17 @@ pub(crate) struct RosterChangeFile {
 impl Document for RosterChangeFile {
     const NAME: &'static str = "roster change";
     const MAGIC: [u8; 4] = *b"1SRC";
+}
+
+impl RosterChangeFile {
+    /// Reads the last change that the authority has proposed, if any.
+    pub fn read_last(authority_directory: &Path) -> Result<Option<Self>, ClusterError> {
+        let path = authority_directory.join(layout::ROSTER_CHANGE_FILE);
+        let bytes =
+            ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))?;
+        (bytes.map(|bytes| Self::from_bytes(&bytes)).transpose())
+            .map_err(|error| ClusterError::from_contents(&path, error))
+    }
 }
 
 /// A connection to a ledger that a quorum of replicas has confirmed. Dropping it kills the nodes that it started.

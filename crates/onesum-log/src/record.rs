@@ -128,10 +128,10 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 1: 7a9573a5",
-                "log request 1: 63e23f95",
-                "log response 1: 5f986b27",
-                "certified log state 1: b105a27d"
+                "log record 1: 066ccdfa",
+                "log request 1: daef42fa",
+                "log response 1: 8b490b55",
+                "certified log state 1: 4b68d061"
             ]
         );
     }

@@ -172,6 +172,19 @@ impl Task {
         let link_index = (links.iter())
             .rposition(|signed| signed.link.digest() == link_digest)
             .ok_or(CertificateError::UnknownLink)?;
+        (self.is_round_of_link(link_index, round, ends_round))
+            .then_some(&links[link_index].link)
+            .ok_or(CertificateError::WrongLink)
+    }
+
+    /// The rule of [`Self::find_round_link`], for the link at `link_index`.
+    pub(crate) fn is_round_of_link(
+        &self,
+        link_index: usize,
+        round: RoundNumber,
+        ends_round: bool,
+    ) -> bool {
+        let links = self.links();
         let link = &links[link_index].link;
         let get_first_round = |link: &Link| Some(link.find_boundary(self.id())?.first_round);
         // A recovery moves every task beyond the range of the earlier `recovery_count`.
@@ -179,12 +192,9 @@ impl Task {
             .filter(|next| next.link.proposal.kind == LinkKind::RosterChange)
             .and_then(|next| get_first_round(&next.link))
             .map(|round| round.advance_by(if ends_round { 0 } else { DESCRIPTOR_LOOKAHEAD }));
-        let is_covered = get_first_round(link).is_some_and(|first_round| first_round <= round)
+        get_first_round(link).is_some_and(|first_round| first_round <= round)
             && end_round.is_none_or(|end_round| round < end_round)
-            && get_round_range(link.proposal.recovery_count).contains(&round);
-        is_covered
-            .then_some(link)
-            .ok_or(CertificateError::WrongLink)
+            && get_round_range(link.proposal.recovery_count).contains(&round)
     }
 }
 

@@ -140,7 +140,7 @@ impl LinkChain {
             (LinkKind::Genesis(_), None) => {
                 roster.authorities == *current
                     && roster.deployment_id == self.anchor.deployment_id
-                    && roster.enrolment_key == self.anchor.enrolment_key
+                    && roster.enrolment_keys == [self.anchor.enrolment_key]
             }
             (LinkKind::RosterChange, Some(last)) => {
                 last.roster.list_new_indexes(roster)?;

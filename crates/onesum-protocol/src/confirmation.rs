@@ -59,7 +59,7 @@ impl DeviceConfirmation {
             nonce: self.nonce,
             device_id: enrolment.device_id,
         };
-        if !(self.credential).is_issued_by(task.parameters().enrolment_key) {
+        if !task.accepts_credential(&self.credential) {
             return Err(EntryError::InvalidCredential);
         }
         (enrolment.device_key.verify(&statement, &self.signature))

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::signing::SignatureClaim;
-use crate::{DeviceId, Document, Hashable, PublicKey, Signature, SigningKey};
+use crate::{DeviceId, Document, Hashable, PublicKey, RoundNumber, Signature, SigningKey, Task};
 
 /// What the enrolment authority signs. It names no task, so it outlives a change of model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,6 +62,36 @@ impl Credential {
 
     pub(crate) fn to_claim(self, enrolment_key: PublicKey) -> SignatureClaim {
         SignatureClaim::new(enrolment_key, &self.enrolment, self.signature)
+    }
+}
+
+impl Task {
+    /// The enrolment keys of the last link, or the trust file's before the genesis.
+    pub fn enrolment_keys(&self) -> &[PublicKey] {
+        let first_key = std::slice::from_ref(&self.parameters().enrolment_key);
+        (self.roster()).map_or(first_key, |roster| &roster.enrolment_keys)
+    }
+
+    /// Whether one of [`Self::enrolment_keys`] issued `credential`.
+    pub fn accepts_credential(&self, credential: &Credential) -> bool {
+        (self.enrolment_keys().iter()).any(|&key| credential.is_issued_by(key))
+    }
+
+    /// Lists the enrolment keys of each link under which `round` could take uploads, latest first. A
+    /// member keeps its receipt if its key is retired during the round.
+    pub(crate) fn list_round_enrolment_keys(&self, round: RoundNumber) -> Vec<PublicKey> {
+        let mut keys = Vec::new();
+        for (link_index, signed) in self.links().iter().enumerate().rev() {
+            for key in &signed.link.proposal.roster.enrolment_keys {
+                if self.is_round_of_link(link_index, round, false) && !keys.contains(key) {
+                    keys.push(*key);
+                }
+            }
+        }
+        match self.links() {
+            [] => self.enrolment_keys().to_vec(),
+            _ => keys,
+        }
     }
 }
 

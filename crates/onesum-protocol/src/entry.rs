@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{decode_or_convert, encode, read_field};
 use crate::signing::SignatureClaim;
 use crate::{
-    Credential, DecodeError, Device, DeviceId, Digest, Document, Hashable, ModelDigest, Round,
-    Signature, Version, legacy,
+    Credential, DecodeError, Device, DeviceId, Digest, Document, Hashable, ModelDigest, PublicKey,
+    Round, Signature, Version, legacy,
 };
 
 /// Entries per signature batch. Larger batches save little time and cost the enclave memory.
@@ -124,18 +124,12 @@ impl Entry {
 
     /// Whether the device signed this entry for the descriptor and the model of `round`.
     pub fn is_signed_for(&self, round: &Round) -> bool {
-        let [_, device_claim] = self.to_claims(round);
-        device_claim.verify().is_ok()
+        self.to_device_claim(round).verify().is_ok()
     }
 
-    /// Returns the credential's claim, then the device's.
-    fn to_claims(self, round: &Round) -> [SignatureClaim; 2] {
+    fn to_device_claim(self, round: &Round) -> SignatureClaim {
         let device_key = self.credential.enrolment.device_key;
-        [
-            self.credential
-                .to_claim(round.task().parameters().enrolment_key),
-            SignatureClaim::new(device_key, &EntryStatement(&self, round), self.signature),
-        ]
+        SignatureClaim::new(device_key, &EntryStatement(&self, round), self.signature)
     }
 }
 
@@ -169,18 +163,43 @@ impl Round {
 
     /// Validates each entry's signatures, form and selection. An entry's verdict does not depend
     /// on the other entries; in particular, repeated devices are the caller's concern.
+    ///
+    /// It accepts only the enrolment keys of the latest link.
     pub fn validate_entries(&self, entries: &[Entry]) -> Result<Vec<ValidEntry>, InvalidEntry> {
+        self.validate_with_keys(entries, self.task().enrolment_keys())
+    }
+
+    /// Like [`Self::validate_entries`], with the enrolment keys of every link of the round.
+    pub(crate) fn audit_entries(&self, entries: &[Entry]) -> Result<Vec<ValidEntry>, InvalidEntry> {
+        self.validate_with_keys(
+            entries,
+            &self.task().list_round_enrolment_keys(self.number()),
+        )
+    }
+
+    fn validate_with_keys(
+        &self,
+        entries: &[Entry],
+        enrolment_keys: &[PublicKey],
+    ) -> Result<Vec<ValidEntry>, InvalidEntry> {
         let mut valid_entries = Vec::with_capacity(entries.len());
         for batch in entries.chunks(SIGNATURE_BATCH_SIZE) {
-            let claims = batch.iter().flat_map(|entry| entry.to_claims(self));
-            let is_batch_signed = SignatureClaim::verify_batch(claims).is_ok();
+            let device_claims = batch.iter().map(|entry| entry.to_device_claim(self));
+            let is_batch_signed = match *enrolment_keys {
+                [key] => {
+                    let credentials = batch.iter().map(|entry| entry.credential.to_claim(key));
+                    SignatureClaim::verify_batch(device_claims.chain(credentials)).is_ok()
+                }
+                // A credential does not name its issuer.
+                _ => false,
+            };
             for entry in batch {
                 let signatures = if entry.is_legacy() != self.descriptor().is_legacy() {
                     Err(EntryError::OtherVersion)
                 } else if is_batch_signed {
                     Ok(())
                 } else {
-                    self.check_signatures(entry)
+                    self.check_signatures(entry, enrolment_keys)
                 };
                 let valid_entry = signatures.and_then(|()| self.check_fields(entry));
                 let index = valid_entries.len();
@@ -190,12 +209,16 @@ impl Round {
         Ok(valid_entries)
     }
 
-    fn check_signatures(&self, entry: &Entry) -> Result<(), EntryError> {
-        let [credential_claim, device_claim] = entry.to_claims(self);
-        credential_claim
-            .verify()
-            .map_err(|_| EntryError::InvalidCredential)?;
-        device_claim
+    fn check_signatures(
+        &self,
+        entry: &Entry,
+        enrolment_keys: &[PublicKey],
+    ) -> Result<(), EntryError> {
+        if !(enrolment_keys.iter()).any(|&key| entry.credential.is_issued_by(key)) {
+            return Err(EntryError::InvalidCredential);
+        }
+        entry
+            .to_device_claim(self)
             .verify()
             .map_err(|_| EntryError::InvalidSignature)
     }

@@ -9,6 +9,9 @@ use crate::{Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
 /// The limit on a roster's `measurements`.
 const MAX_MEASUREMENT_COUNT: usize = 16;
 
+/// The limit on a roster's `enrolment_keys`. An entry is checked against each.
+const MAX_ENROLMENT_KEY_COUNT: usize = 2;
+
 /// The number of replicas, with its quorum. Two quorums share at least two replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReplicaSet {
@@ -78,8 +81,8 @@ pub struct Roster {
     pub authorities: Authorities,
     /// The keys that sign attestations, by replica index.
     pub platform_keys: Vec<PublicKey>,
-    /// The key that signs device credentials. No link changes it.
-    pub enrolment_key: PublicKey,
+    /// The keys that sign device credentials: one, or during a rotation the new one and then the old.
+    pub enrolment_keys: Vec<PublicKey>,
     /// The digests of the enclave binaries that may join.
     pub measurements: Vec<Digest>,
 }
@@ -98,7 +101,10 @@ impl Roster {
         if !(1..=MAX_MEASUREMENT_COUNT).contains(&self.measurements.len()) {
             return Err(RosterError::MeasurementCount);
         }
-        require_distinct_keys(self.platform_keys.iter().chain([&self.enrolment_key]))?;
+        if !(1..=MAX_ENROLMENT_KEY_COUNT).contains(&self.enrolment_keys.len()) {
+            return Err(RosterError::EnrolmentKeyCount);
+        }
+        require_distinct_keys(self.platform_keys.iter().chain(&self.enrolment_keys))?;
         Ok(replica_set)
     }
 
@@ -117,7 +123,7 @@ impl Roster {
     /// Checks that `next` may replace this roster, and lists the indexes that get a new replica.
     pub fn list_new_indexes(&self, next: &Self) -> Result<Vec<u8>, RosterError> {
         let replica_set = next.validate()?;
-        if (next.deployment_id, next.enrolment_key) != (self.deployment_id, self.enrolment_key) {
+        if next.deployment_id != self.deployment_id {
             return Err(RosterError::OtherDeployment);
         }
         if next.platform_keys.len() < self.platform_keys.len() {
@@ -161,10 +167,12 @@ pub enum RosterError {
     MeasurementCount,
     #[error("the key {key} is weak or repeated")]
     WeakOrRepeatedKey { key: PublicKey },
-    #[error("deployment_id or enrolment_key is that of another deployment")]
+    #[error("deployment_id is that of another deployment")]
     OtherDeployment,
     #[error("the number of replicas cannot decrease")]
     FewerReplicas,
     #[error("the new replica {replica_index} has a key of the current roster")]
     ReusedKey { replica_index: u8 },
+    #[error("enrolment_keys must have 1 or 2 entries; retire the old key before the next rotation")]
+    EnrolmentKeyCount,
 }

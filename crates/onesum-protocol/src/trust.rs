@@ -77,7 +77,7 @@ impl Trust {
             deployment_id: anchor.deployment_id,
             authorities: anchor.authorities,
             platform_keys: self.platform_keys.clone(),
-            enrolment_key: anchor.enrolment_key,
+            enrolment_keys: vec![anchor.enrolment_key],
             measurements: self.measurements.clone(),
         })
     }

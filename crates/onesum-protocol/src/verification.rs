@@ -217,7 +217,7 @@ impl VerifiedOutcome {
         let members = self.verify_members(encoded_list)?;
         for (batch_index, batch) in members.entries().chunks(AUDIT_BATCH_SIZE).enumerate() {
             self.round
-                .validate_entries(batch)
+                .audit_entries(batch)
                 .map_err(|invalid| InvalidEntry {
                     index: batch_index * AUDIT_BATCH_SIZE + invalid.index,
                     ..invalid

@@ -35,7 +35,7 @@ pub enum SimulationError {
     Proxy(io::Error),
     #[error("{path}: {reason}")]
     File { path: PathBuf, reason: String },
-    #[error("the enrolment key is not the enrolment_key of the trust file")]
+    #[error("the enrolment key is not an enrolment_key of the task")]
     ForeignEnrolmentKey,
     #[error("round {expected} is too far along to join; the open round is {open}")]
     RoundPassed {

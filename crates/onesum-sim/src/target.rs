@@ -72,10 +72,13 @@ impl Target {
         }
     }
 
-    /// Advances `trust` to the running service's latest link.
+    /// Advances `trust` to the running service's latest link, which must accept the enrolment key.
     pub async fn fetch_epochs(&mut self) -> Result<(), SimulationError> {
         let client = Client::new(self.trust.clone(), self.urls.clone())?;
         self.trust = client.fetch_epochs().await?;
+        if !(self.trust.task.enrolment_keys()).contains(&self.enrolment_key.public_key()) {
+            return Err(SimulationError::ForeignEnrolmentKey);
+        }
         Ok(())
     }
 
@@ -301,9 +304,6 @@ impl Target {
                 .get_key()
                 .clone(),
         };
-        if enrolment_key.public_key() != trust.task.parameters().enrolment_key {
-            return Err(SimulationError::ForeignEnrolmentKey);
-        }
         if trust.has_models == Some(!scenario.assign_models) {
             return Err(SimulationError::ModelsMismatch {
                 has_models: !scenario.assign_models,

@@ -70,6 +70,8 @@ enum Command {
     ReplaceReplica(commands::roster::ReplacementArguments),
     /// Grow from four replicas to six
     AddReplicas(commands::roster::GrowthArguments),
+    /// Replace the key that signs device credentials, in two steps
+    RotateEnrolmentKey(commands::roster::EnrolmentArguments),
     /// Replace the three owner keys
     RotateOwnerKeys(commands::roster::Arguments),
     /// Refuse the later uploads of devices
@@ -166,6 +168,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),
         Command::ReplaceReplica(arguments) => commands::roster::run_replacement(arguments),
         Command::AddReplicas(arguments) => commands::roster::run_growth(arguments),
+        Command::RotateEnrolmentKey(arguments) => {
+            commands::roster::run_enrolment_rotation(arguments)
+        }
         Command::RotateOwnerKeys(arguments) => commands::roster::run_owner_rotation(arguments),
         Command::Revoke(arguments) => commands::revoke::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),

@@ -93,6 +93,23 @@ fn only_the_authoritys_credential_for_this_key_is_installed() {
 }
 
 #[test]
+fn credential_of_a_rotated_enrolment_key_is_installed_once_the_device_has_found_a_round() {
+    let mut app = App::create_unenrolled();
+    app.fixture =
+        (app.fixture).change_roster(None, |next| next.enrolment_key = SigningKey::generate());
+    let public_key = app.launch().get_public_key().unwrap().parse().unwrap();
+    let credential = Credential::issue(&app.fixture.enrolment_key, public_key).to_bytes();
+    assert_error!(
+        app.launch().install_credential(credential.clone()),
+        InvalidCredential,
+        "authority"
+    );
+    app.find_round(ROUND);
+    app.launch().install_credential(credential).unwrap();
+    app.prepare(ROUND, &generate_update(1)).unwrap();
+}
+
+#[test]
 fn unselected_device_prepares_nothing() {
     let mut app = App::create();
     app.fixture = Fixture::with_parameters(|parameters| {

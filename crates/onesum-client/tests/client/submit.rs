@@ -324,7 +324,11 @@ async fn invalid_input_sends_and_records_nothing() {
         scenario.submit(UPDATE).await,
         Err(ClientError::ForeignCredential)
     ));
-    assert_eq!(scenario.mock.count_requests(""), 0);
+    // Only the chain can show whether a rotation has added the issuer.
+    assert_eq!(
+        ["", "epochs"].map(|path| scenario.mock.count_requests(path)),
+        [1, 1]
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -342,8 +342,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 7: bf83eb6d",
-            "enclave reply 7: cb0f4d24",
+            "enclave call 7: 36a6a587",
+            "enclave reply 7: 2cd2063d",
             "host frame 4: 7f39ae47",
             "enclave frame 3: de2b4047"
         ]

@@ -97,7 +97,7 @@ pub fn build_roster(generations: &[u8]) -> Roster {
             owner_keys: list_owner_keys(),
         },
         platform_keys: list_keys(generations, Platform::derive_platform_key),
-        enrolment_key: derive_enrolment_key(),
+        enrolment_keys: vec![derive_enrolment_key()],
         measurements: vec![MEASUREMENT],
     }
 }

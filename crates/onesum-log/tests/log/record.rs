@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "5490068ed0ec3a3bc8aaccf6fd853a20e39b9bce32c4599d0c7d36758b34e4a3"
+        "b6a023b9f7d69cb0463a04e7aa461575d1e0b569a07fae21b366333548463e6f"
     );
 }
 

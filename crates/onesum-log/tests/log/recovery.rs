@@ -42,7 +42,7 @@ fn a_genesis_needs_two_owners_every_offer_and_the_anchor_s_keys() {
     let base = build_custom_genesis(build_roster(&[0, 1, 0, 0]), []);
     let many_tasks = build_custom_genesis(build_roster(&[0; 4]), [Digest::default(); 65]);
     let other_enrolment_key = Roster {
-        enrolment_key: derive_owner_key(9).public_key(),
+        enrolment_keys: vec![derive_owner_key(9).public_key()],
         ..build_roster(&[0; 4])
     };
     let cases: [(_, RecoveryError); 5] = [

@@ -141,7 +141,7 @@ fn an_invalid_roster_is_refused() {
     let repeated = alter_roster(|roster| roster.platform_keys[1] = roster.platform_keys[0]);
     let cases: [(_, CommandError); 9] = [
         (
-            alter_roster(|roster| roster.enrolment_key = derive_owner_key(9).public_key()),
+            alter_roster(|roster| roster.deployment_id = Default::default()),
             RosterError::OtherDeployment.into(),
         ),
         (build_roster(&[0; 4]), RosterError::FewerReplicas.into()),

@@ -133,7 +133,7 @@ impl Fixture {
                 owner_keys: self.owner_keys.each_ref().map(|key| key.public_key()),
             },
             platform_keys: list_public_keys(&self.platform_keys),
-            enrolment_key: self.enrolment_key.public_key(),
+            enrolment_keys: vec![self.enrolment_key.public_key()],
             measurements: self.trust.measurements.clone(),
         }
     }

@@ -176,7 +176,7 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
         reject(
             "genesis with another enrolment_key",
             LinkProposal,
-            edit_roster(&FIXTURE, &|roster| roster.enrolment_key = other_key),
+            edit_roster(&FIXTURE, &|roster| roster.enrolment_keys = vec![other_key]),
         ),
         reject(
             "genesis without measurements",
@@ -196,9 +196,9 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
             }),
         ),
         reject(
-            "roster change with another enrolment_key",
+            "roster change without enrolment_keys",
             LinkProposal,
-            edit_roster(&changed, &|roster| roster.enrolment_key = other_key),
+            edit_roster(&changed, &|roster| roster.enrolment_keys.clear()),
         ),
         reject(
             "roster change that moves a key",

@@ -289,7 +289,7 @@ fn chain() {
                 owner_keys: [PublicKey([0x82; 32]); 3],
             },
             platform_keys: build_keys(0x83, 4),
-            enrolment_key: PublicKey([0x41; 32]),
+            enrolment_keys: vec![PublicKey([0x41; 32])],
             measurements: vec![Digest([0x51; 32])],
         };
         let link = Link {
@@ -322,7 +322,7 @@ fn chain() {
             voting_keys      04000000 81*128
             owner_keys       82*96
             platform_keys    04000000 83*128
-            enrolment_key    41*32
+            enrolment_keys   01000000 41*32
             measurements     01000000 51*32
             kind             {kind_layout}
             log_index        0201000000000000
@@ -334,7 +334,7 @@ fn chain() {
         assert_document(
             &EpochChain::from_links(vec![signed]),
             b"1SEC\x02",
-            768 + kind_size,
+            772 + kind_size,
             &layout,
         );
     }

@@ -1,6 +1,6 @@
 //! One or more results for each step of result verification.
 
-use onesum_protocol::testing::sign_votes;
+use onesum_protocol::testing::{Fixture, derive_seed, sign_votes};
 use onesum_protocol::*;
 
 use crate::case::{Case, Hex, Step, alter};
@@ -13,6 +13,7 @@ pub fn build_cases() -> Vec<Case<ResultInput>> {
         build_sum_cases,
         build_release_cases,
         build_list_cases,
+        build_enrolment_cases,
         build_receipt_cases,
         build_lost_storage_cases,
     ];
@@ -219,6 +220,49 @@ fn build_release_cases() -> Vec<Case<ResultInput>> {
         reject(
             "mismatch of another set",
             abort(CommitmentMismatch, Some(1001)),
+        ),
+    ]
+}
+
+/// The enrolment key is replaced in round 1, while rounds 1 to 8 are described.
+fn build_enrolment_cases() -> Vec<Case<ResultInput>> {
+    let replace_key = |next: &mut Fixture| {
+        next.enrolment_key = SigningKey::from_seed(&derive_seed("enrolment", 1));
+    };
+    let rotated = FIXTURE.change_roster(None, replace_key);
+    let rotated_later = FIXTURE.change_roster(Some(&ABORTED.outcome), replace_key);
+    let certify = |signer: &Fixture, holder: &Fixture, number, issuers: &[&Fixture]| {
+        let round = signer.derive_round(RoundNumber(number));
+        let list = build_list(
+            (issuers.iter().zip(list_selected(&round)))
+                .map(|(issuer, index)| issuer.sign_cheap_entry(&round, index)),
+        );
+        let outcome = signer.build_aborted_outcome(&round, Digest::default(), &list);
+        ResultInput {
+            outcome: Hex::encode(&signer.certify(outcome)),
+            epochs: Some(Hex::encode(&holder.trust.task.to_chain())),
+            ..ResultInput::certify_list(outcome, list.to_bytes())
+        }
+    };
+    let (accept, reject) = (Case::accept, Case::reject);
+    vec![
+        accept(
+            "both enrolment keys in the last round that was described before the change",
+            certify(&rotated, &rotated, 8, &[&FIXTURE, &rotated]),
+        ),
+        accept(
+            "new enrolment key in a later round",
+            certify(&rotated, &rotated, 9, &[&rotated]),
+        ),
+        reject(
+            "retired enrolment key in a later round",
+            Step::Entries,
+            certify(&rotated, &rotated, 9, &[&rotated, &FIXTURE]),
+        ),
+        reject(
+            "enrolment key that was added after the round",
+            Step::Entries,
+            certify(&FIXTURE, &rotated_later, 1, &[&FIXTURE, &rotated_later]),
         ),
     ]
 }

@@ -15,6 +15,8 @@ pub struct ResultInput {
     pub round: RoundNumber,
     pub outcome: Hex,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub epochs: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub previous_outcome: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub result: Option<Hex>,
@@ -41,6 +43,7 @@ impl ResultInput {
         Self {
             round: outcome.round(),
             outcome: Hex::encode(&FIXTURE.certify(outcome)),
+            epochs: None,
             previous_outcome: None,
             result: None,
             members: None,
@@ -75,6 +78,10 @@ impl ResultInput {
 
 impl Input for ResultInput {
     fn check(&self, trust: &Trust) -> Result<(), Step> {
+        let trust = &match &self.epochs {
+            Some(epochs) => trust.with_epochs(&epochs.decode()?).unwrap(),
+            None => trust.clone(),
+        };
         let outcome = VerifiedOutcome::new(self.outcome.decode()?, &trust.task, self.round)?;
         if let Some(previous) = &self.previous_outcome {
             let certificate: Certificate<Outcome> = previous.decode()?;

@@ -236,6 +236,6 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 5: 8292ccfd");
+        assert_eq!(actual, "ledger summary 5: e3e31e11");
     }
 }

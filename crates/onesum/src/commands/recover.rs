@@ -109,6 +109,7 @@ fn describe_proposal(proposal: &LinkProposal) -> String {
             "The replica may now vote for this roster:".to_owned(),
             format_values("platform keys", &roster.platform_keys),
             format_values("owner keys", &roster.authorities.owner_keys),
+            format_values("enrolment keys", &roster.enrolment_keys),
             format_values("binaries", &roster.measurements),
         ]
         .join("\n");

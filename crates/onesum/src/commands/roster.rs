@@ -1,4 +1,4 @@
-//! `onesum replace-replica`, `add-replicas` and `rotate-owner-keys`: changes of the roster, which devices follow by themselves.
+//! `onesum replace-replica`, `add-replicas`, `rotate-owner-keys` and `rotate-enrolment-key`: changes of the roster, which devices follow by themselves.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -53,6 +53,15 @@ pub struct GrowthArguments {
     hosts: Option<PathBuf>,
     #[command(flatten)]
     binary: BinaryArguments,
+}
+
+#[derive(clap::Args)]
+pub struct EnrolmentArguments {
+    #[command(flatten)]
+    roster: Arguments,
+    /// Second step, once the devices have new credentials: refuse those of the old key
+    #[arg(long)]
+    retire: bool,
 }
 
 impl Arguments {
@@ -143,6 +152,18 @@ pub fn run_owner_rotation(arguments: Arguments) -> anyhow::Result<ExitCode> {
     print_line(
         "The earlier owner keys can sign nothing more. Keep the new ones apart, and run `onesum backup`.",
     )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_enrolment_rotation(arguments: EnrolmentArguments) -> anyhow::Result<ExitCode> {
+    print_line(arguments.roster.run_change(async |deployment, options| {
+        if arguments.retire {
+            deployment.retire_enrolment_key(options).await?;
+            return Ok("The old key's credentials get no further receipt. Their receipts and results stay valid.");
+        }
+        deployment.rotate_enrolment_key(options).await?;
+        Ok("`onesum enroll` now uses the new key. Once the devices have new credentials, run this command with --retire.")
+    })?)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -201,6 +201,11 @@ impl Service {
         serde_json::from_str(&self.fetch_text(STATUS_PATH).await).unwrap()
     }
 
+    /// Reads the enrolment key again, after a rotation.
+    pub fn reload_enroller(&mut self) {
+        self.enroller = Enroller::open(self.cluster.get_directory()).unwrap();
+    }
+
     pub fn enroll_devices(&self, count: usize) -> Vec<Device> {
         (0..count).map(|_| self.enroller.enroll_device()).collect()
     }

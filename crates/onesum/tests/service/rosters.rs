@@ -1,10 +1,11 @@
-//! Replicas and owners change in service, for devices that hold only their first trust file.
+//! Replicas, owners and enrolment keys change in service, for devices that hold only their first trust file.
 
 use std::fs;
 use std::process::Stdio;
+use std::sync::Arc;
 
-use onesum_client::Client;
-use onesum_cluster::{Backend, layout};
+use onesum_client::{Client, ClientError, DeviceFile, SubmitOptions};
+use onesum_cluster::{Backend, Enroller, layout};
 use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD};
 use onesum_testing::wait_until_async;
 
@@ -158,4 +159,55 @@ async fn owner_keys_are_rotated_under_load_and_the_old_ones_sign_nothing() {
     let phones = service.prepare_phones(&recovered.round, 1);
     recovered.upload_all(&client, &phones).await;
     cohort.assert_published(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enrolment_key_is_rotated_and_retired_within_one_round() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let (client, mut cohort) = (service.build_client(), service.wait_for_round(1).await);
+    let path = service.workspace.resolve("device.json");
+    let device = service.enroll_devices(1).remove(0);
+    DeviceFile::create(&path, &device).unwrap();
+    let late_phone = service.prepare_phones(&cohort.round, 1).remove(0);
+
+    // The old key's credentials are valid before, during and after the first step.
+    let command = "rotate-enrolment-key task";
+    let rotate_key = async |service: &mut Service| drop(service.workspace.expect_success(command));
+    (service.upload_third_during(&client, &mut cohort, rotate_key)).await;
+    let reload_key = async |service: &mut Service| service.reload_enroller();
+    (service.upload_third_during(&client, &mut cohort, reload_key)).await;
+    (service.workspace).expect_failure(command, 1, "retire the old key");
+    let retire_key = async |service: &mut Service| {
+        service
+            .workspace
+            .expect_success(&format!("{command} --retire"));
+    };
+    (service.upload_third_during(&client, &mut cohort, retire_key)).await;
+    let error = client.upload(&late_phone.upload).await.unwrap_err();
+    assert_eq!(
+        error.to_string().matches("was not issued by").count(),
+        AGGREGATORS.len(),
+        "{error}"
+    );
+
+    // The device keeps its key and its file. Each client starts with only the first trust file.
+    let submit_zeros = async |file: DeviceFile| {
+        let (client, update) = (service.build_client(), vec![0; cohort.sum.len()]);
+        (client.submit(Arc::new(file), update, &SubmitOptions::default())).await
+    };
+    let error = submit_zeros(DeviceFile::open(&path).unwrap())
+        .await
+        .unwrap_err();
+    assert!(matches!(error, ClientError::ForeignCredential), "{error}");
+    let enroller = Enroller::open(service.cluster.get_directory()).unwrap();
+    let credential = enroller.issue_credential(device.signing_key().public_key());
+    let renewed = DeviceFile::install_credential(&path, credential.unwrap()).unwrap();
+    let new_file = DeviceFile::create(path.with_extension("new"), &enroller.enroll_device());
+    let receipts = [
+        submit_zeros(renewed).await,
+        submit_zeros(new_file.unwrap()).await,
+    ];
+    cohort.receipts.extend(receipts.map(Result::unwrap));
+    service.publish_round(&cohort).await;
+    service.run_client_command("result 1 --output bundle");
 }
