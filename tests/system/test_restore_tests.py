@@ -110,6 +110,6 @@ def test_the_ledger_of_a_recovered_copy_leaves_the_live_replicas_in_their_epoch(
     edit_file(copy.get_config(), r'listen = "[^"]*"', f'listen = "{live.urls[1].split("//")[1]}"')
     live.stop_nodes("aggregator-1")
     copy.start_nodes("aggregator-0")
-    copy.wait_until_unready("replicas", "onesum permit", index=1)
+    copy.wait_until_unready("replicas", "they serve another ledger", index=1)
     copy.stop_nodes()
     live.start_service().publish_round(cohort)

@@ -263,7 +263,7 @@ def test_no_command_works_on_a_snapshot_until_its_activation(create_deployment):
     deployment.fill_round(1)
     deployment.lose_ledger(snapshot)
     deployment.stop_nodes("enclave")
-    expect_ledger_refusals(deployment, 1, "three enclave replicas")
+    expect_ledger_refusals(deployment, 1, "a quorum of enclave replicas")
     deployment.start_nodes("enclave")
     expect_ledger_refusals(deployment, 1, f"onesum activate --replace {ledger_id}")
 

@@ -159,7 +159,7 @@ def test_a_failed_replacement_leaves_the_task_on_its_only_store(create_deploymen
     wait_for_listener(url)
     replacement = ["set-store", "store-1", "--address", url, "--format"]
     deployment.stop_nodes("enclave-0", "enclave-1")
-    deployment.expect_refusal(replacement, "three enclave replicas")
+    deployment.expect_refusal(replacement, "a quorum of enclave replicas")
     deployment.start_nodes("enclave")
     resource.prlimit(server.pid, resource.RLIMIT_FSIZE, (0, 0))
     deployment.expect_refusal(replacement, f"cannot label store-1 at {url}")
