@@ -132,6 +132,7 @@ fn record_round() -> Recorder {
     let mut members = MemberSet::default();
     for batch in batches.concat() {
         let build_append = |index| Request::AppendEntries {
+            is_closed: false,
             task_id,
             round,
             prefix: members,

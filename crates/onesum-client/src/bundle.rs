@@ -260,7 +260,7 @@ fn check_values(
 fn check_first_link(task: &Task, encoded_chain: &[u8]) -> Result<(), ClientError> {
     let chain = EpochChain::from_bytes(encoded_chain).map_err(VerificationError::from)?;
     match chain.links().first() {
-        Some(signed) if signed.link.proposal.roster.deployment_id != task.id().0 => {
+        Some(signed) if signed.link.proposal.roster.deployment_id != task.deployment_id() => {
             Err(ClientError::Epoch(EpochError::OtherTask))
         }
         _ => Ok(()),

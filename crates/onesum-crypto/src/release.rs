@@ -62,6 +62,13 @@ impl ReplicaSum {
         (round.seed_count - 1) * list_field_sizes(round).iter().sum::<usize>()
     }
 
+    /// The memory of a sum of `round`, in bytes.
+    pub fn get_memory_size(round: &RoundParameters) -> usize {
+        let [key_size, blindings_size, _] = list_field_sizes(round);
+        let pads_size = round.layout.symbol_count() * size_of::<u32>();
+        (round.seed_count - 1) * (key_size + blindings_size + pads_size)
+    }
+
     /// Encodes the sum, for its release.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         let mut bytes = Zeroizing::new(Vec::with_capacity(Self::get_encoded_size(&self.round)));

@@ -54,6 +54,12 @@ impl SeedChecker {
         Ok(Self::with_randomness(round, &*draw_randomness()?))
     }
 
+    /// The memory of a checker of `round`, in bytes.
+    pub fn get_memory_size(round: &RoundParameters) -> usize {
+        let layout = &round.layout;
+        FOLD_COUNT * layout.prime_count * layout.degree.coefficient_count() * size_of::<u32>()
+    }
+
     pub(crate) fn with_randomness(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
         let (layout, length) = (&round.layout, round.layout.degree.coefficient_count());
         let mut keystream = Keystream::new("onesum v3 replica challenge", randomness, 0);

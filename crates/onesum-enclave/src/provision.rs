@@ -87,7 +87,7 @@ impl Provision {
         let owner_keys = (self.owner_keys.as_slice().try_into()).map_err(|_| StartError::Owners)?;
         Ok(ReplicaConfig {
             anchor: TrustAnchor {
-                deployment_id: task.id().0,
+                deployment_id: task.deployment_id(),
                 enrolment_key: self.task.enrolment_key,
                 authorities: Authorities {
                     voting_keys: self.task.voting_keys.clone(),

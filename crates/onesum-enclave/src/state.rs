@@ -14,7 +14,7 @@ use crate::ratchet::Ratchet;
 pub(crate) struct DurableState {
     /// Present exactly while the log's record is that of a member.
     pub membership: Option<Membership>,
-    pub ledger_mark: Option<Signed<LedgerMark>>,
+    pub ledger_marks: BTreeMap<TaskId, Signed<LedgerMark>>,
     /// What an earlier release had decided, until the replica adopts a state.
     pub earlier_state: Option<EarlierState>,
 }
@@ -24,8 +24,6 @@ pub(crate) struct DurableState {
 pub(crate) struct Membership {
     /// See [`Status::is_admitted`](crate::message::Status::is_admitted).
     pub is_admitted: bool,
-    /// See [`Status::needs_repair`](crate::message::Status::needs_repair).
-    pub needs_repair: bool,
     /// One for each task of the adopted state.
     pub tasks: BTreeMap<TaskId, TaskRecord>,
 }
@@ -37,6 +35,8 @@ pub(crate) struct TaskRecord {
     pub ratchet: Ratchet,
     pub watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
     pub unconfirmed_start: Option<Digest>,
+    /// See [`TaskStatus::needs_repair`](crate::message::TaskStatus::needs_repair).
+    pub needs_repair: bool,
 }
 
 impl TaskRecord {

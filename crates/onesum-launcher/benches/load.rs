@@ -47,7 +47,7 @@ async fn measure_task(value_type: &str, [replica_count, dimension, max_clients]:
         cluster.restart_with_swap(0).await;
     }
     let load = Load::prepare(&cluster).await;
-    load.release_first_round(&cluster).await;
+    load.release_first_round().await;
     let full_count = load.uploads.len();
     println!(
         "{dimension} {value_type}, {replica_count} replicas, max_clients {max_clients}, {WORKER_COUNT} workers: {} bytes for {full_count} uploads",
@@ -80,7 +80,7 @@ async fn measure_task(value_type: &str, [replica_count, dimension, max_clients]:
         let (batch_size, repeat_count) = (batches[0].members.len(), 8);
         let work = async {
             for _ in 0..repeat_count {
-                load.feed_batches(batches).await;
+                assert!(load.feed_batches(batches).await);
             }
         };
         let upload_count = repeat_count * batch_size * batches.len();

@@ -3,7 +3,7 @@
 mod common;
 
 use common::Cluster;
-use common::load::Load;
+use common::load::{Load, MAX_PEAK_BYTES};
 use onesum_enclave::WORKER_COUNT;
 use procfs::process::{MMapPath, MemoryMap, Process, VmFlags};
 use rustix::process::{Resource, Rlimit, geteuid, setrlimit};
@@ -13,9 +13,6 @@ const DEFAULT_MEMLOCK_LIMIT: Rlimit = Rlimit {
     current: Some(8 << 20),
     maximum: Some(8 << 20),
 };
-
-/// The target, which leaves a fifth of the cap unused.
-const MAX_PEAK_BYTES: u64 = 52_000_000;
 
 /// Capabilities belong to a thread, so the runtime has only this one.
 #[tokio::test]
@@ -50,7 +47,7 @@ async fn full_size_load_fits_the_cap_and_keys_stay_locked_under_the_default_limi
 }
 
 async fn run_load(cluster: &Cluster, load: &Load) {
-    load.release_first_round(cluster).await;
+    load.release_first_round().await;
     load.run_everything(2).await;
     let status = cluster.read_process_status(0);
     assert!(status.vmpeak.unwrap() << 10 <= MAX_PEAK_BYTES, "{status:?}");

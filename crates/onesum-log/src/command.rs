@@ -5,13 +5,13 @@ use std::slice;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     ChainError, Descriptor, Digest, Hashable, Link, LinkKind, LinkProposal, Outcome, PolicyError,
-    Release, RequiredSigners, Roster, RosterError, RoundNumber, SignedPolicy, TaskId, Version,
-    Vote, VoteError,
+    Release, RequiredSigners, Roster, RosterError, RoundNumber, Signed, SignedPolicy, TaskId,
+    TaskRequest, Version, Vote, VoteError,
 };
 
 use crate::offer::apply_offers;
 use crate::successor::NewStatement;
-use crate::{LogState, Offer, OfferError, Successor, TaskState, VerifiedState};
+use crate::{LogState, Offer, OfferError, Successor, TaskChangeError, TaskState, VerifiedState};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,15 @@ pub enum Command {
     ChangeRoster(Box<RosterChange>),
     /// Replaces the policy with a higher version that the current owners signed under the last link.
     SetPolicy(Box<SignedPolicy>),
+    /// Creates, reshapes or retires a task.
+    ChangeTask {
+        /// A delegate's request.
+        request: Box<Signed<TaskRequest>>,
+        /// For a creation, the signatures of a quorum of members on [`LogState::to_creation_share`].
+        seed_shares: Vec<Vote>,
+    },
+    /// Removes a retired task that has no round left, with its last outcome's certificate.
+    DeleteTask(TaskId),
 }
 
 impl Hashable for Command {
@@ -68,6 +77,18 @@ pub struct SeedShare {
     pub task_id: TaskId,
     /// The round whose outcome uses the share.
     pub round: RoundNumber,
+}
+
+impl SeedShare {
+    /// Returns the share of a task's first descriptors. No round has the number 0.
+    pub(crate) fn for_creation(task_id: TaskId) -> Self {
+        let round = RoundNumber(0);
+        Self { task_id, round }
+    }
+}
+
+pub(crate) fn hash_seed_shares(seed_shares: &[Vote]) -> Digest {
+    Digest::hash_in_context("onesum v1 log seed shares", &seed_shares)
 }
 
 impl Hashable for SeedShare {
@@ -141,6 +162,17 @@ impl VerifiedState {
                 next.epoch = next.epoch.saturating_add(1);
                 None
             }
+            Command::ChangeTask {
+                ref request,
+                ref seed_shares,
+            } => {
+                self.apply_task_request(&mut next, request, seed_shares)?;
+                None
+            }
+            Command::DeleteTask(task_id) => {
+                next.delete_task(task_id)?;
+                None
+            }
             Command::ChangeRoster(ref change) => Some(self.apply_roster(&mut next, change)?),
             Command::SetPolicy(ref signed) => {
                 let version = next.policy.as_ref().map_or(0, |held| held.policy.version);
@@ -154,6 +186,8 @@ impl VerifiedState {
             }
         };
         let voting_keys = &self.state().roster.authorities.voting_keys;
+        let mut outcomes = self.certified().outcomes.clone();
+        outcomes.retain(|task_id, _| next.tasks.contains_key(task_id));
         Ok(Successor {
             state: next,
             statement,
@@ -161,7 +195,7 @@ impl VerifiedState {
                 keys: voting_keys.iter().copied().map(Some).collect(),
                 count: self.replica_set().quorum_size(),
             },
-            outcomes: self.certified().outcomes.clone(),
+            outcomes,
             links: self.certified().links.clone(),
         })
     }
@@ -190,10 +224,7 @@ impl VerifiedState {
         task.next_round = task.next_round.next();
         task.descriptors.remove(0);
         (task.release, task.last_outcome_digest, task.has_outcome) = (None, outcome.digest(), true);
-        next.describe_rounds(Digest::hash_in_context(
-            "onesum v1 log seed shares",
-            &seed_shares,
-        ));
+        next.describe_rounds(hash_seed_shares(seed_shares));
         Ok(NewStatement::Outcome(*outcome))
     }
 
@@ -240,7 +271,7 @@ pub enum CommandError {
     UnknownTask,
     #[error("the task's next_round is {next_round}")]
     OtherRound { next_round: RoundNumber },
-    #[error("the task has used every round of this recovery_count")]
+    #[error("the task has ended, or has used every round of this recovery_count")]
     RoundsExhausted,
     #[error("the round already has a release decision")]
     ReleaseDecided,
@@ -268,4 +299,6 @@ pub enum CommandError {
     OutdatedPolicy { version: u64 },
     #[error(transparent)]
     InvalidPolicy(#[from] PolicyError),
+    #[error(transparent)]
+    InvalidTaskChange(#[from] TaskChangeError),
 }

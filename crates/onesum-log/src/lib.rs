@@ -20,6 +20,7 @@ mod recovery;
 mod replica;
 mod state;
 mod successor;
+mod tasks;
 
 pub use acceptor::Acceptor;
 pub use certified::{CertifiedState, StateError, VerifiedState};
@@ -33,3 +34,4 @@ pub use recovery::{RecoveryBase, RecoveryError, RecoveryRequest};
 pub use replica::{Host, Replica, ReplicaConfig, Transition};
 pub use state::{LogState, TaskState};
 pub use successor::{StateVote, Successor};
+pub use tasks::{TaskChangeError, TaskPlan};

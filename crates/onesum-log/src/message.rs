@@ -1,7 +1,9 @@
 //! What a proposer sends to a replica, and what it gets back. Each request can be repeated.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, PublicKey, RoundNumber, TaskId, Vote, VoteError};
+use onesum_protocol::{
+    Digest, Document, PublicKey, RoundNumber, Signed, TaskId, TaskRequest, Vote, VoteError,
+};
 
 use crate::{
     Acceptor, Ballot, CertifiedState, Command, CommandError, Confirmation, Lock, Offer,
@@ -55,6 +57,8 @@ pub enum Request {
     },
     /// Returns the [`Reply::StateVote`] on a genesis or recovery.
     SignLink(Box<RecoveryRequest>),
+    /// Returns a [`Reply::Vote`] on the seed share of the task that a valid request would create.
+    GetCreationShare(Box<Signed<TaskRequest>>),
 }
 
 impl Document for Request {

@@ -128,10 +128,10 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 1: 066ccdfa",
-                "log request 1: daef42fa",
-                "log response 1: 8b490b55",
-                "certified log state 1: 4b68d061"
+                "log record 1: 95f51152",
+                "log request 1: 9c43b550",
+                "log response 1: 711c0021",
+                "certified log state 1: 1fe11df4"
             ]
         );
     }

@@ -187,6 +187,7 @@ fn build_initial_state(
             release: None,
             last_outcome_digest: task.last_outcome_digest,
             has_outcome: false,
+            plan: None,
         };
         (task_id, state)
     });

@@ -266,6 +266,9 @@ impl Replica {
                 self.require_release(task_id, round)?;
                 self.sign_vote(&SeedShare { task_id, round })
             }
+            Request::GetCreationShare(request) => {
+                self.sign_vote(&self.require_member()?.state().to_creation_share(request)?)
+            }
             Request::OfferKey { target_digest } => self.offer_key(*target_digest, host)?,
             Request::SignLink(request) => return self.sign_link(request, host),
         };
@@ -471,7 +474,10 @@ fn validate_command(
                 state.get_next_round(outcome.descriptor.task_id(), outcome.round())?;
             (host.check_outcome(outcome, release.flatten())).map_err(Refusal::InvalidPayload)
         }
-        Command::Join(_) | Command::SetPolicy(_) => Ok(()),
+        Command::Join(_)
+        | Command::SetPolicy(_)
+        | Command::ChangeTask { .. }
+        | Command::DeleteTask(_) => Ok(()),
         Command::ChangeRoster(change) => {
             require_permit(host, state.propose_roster(&change.roster).digest())
         }

@@ -1,12 +1,15 @@
 //! The public state that the log's commands change.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Boundary, DESCRIPTOR_LOOKAHEAD, Delegate, Descriptor, Digest, Hashable, PublicKey, Release,
-    Roster, RoundNumber, SignedPolicy, TaskId, get_round_range,
+    ReplicaSet, Roster, RoundNumber, SignedPolicy, TaskId, get_round_range,
 };
+
+use crate::TaskPlan;
 
 /// The state at one index of the log. It holds nothing secret.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,11 +27,25 @@ pub struct LogState {
     /// The latest policy, if the owners have set one.
     pub policy: Option<SignedPolicy>,
     /// The members' keys, by replica index. An index that was absent from a recovery has none.
+    #[borsh(deserialize_with = "read_ballot_keys")]
     pub ballot_keys: Vec<Option<PublicKey>>,
     /// The number of tasks that were ever created.
     pub created_task_count: u64,
     /// The tasks.
     pub tasks: BTreeMap<TaskId, TaskState>,
+}
+
+/// Bounds the list, since each byte of its encoding can take 33 bytes of a replica's memory.
+fn read_ballot_keys(reader: &mut impl io::Read) -> io::Result<Vec<Option<PublicKey>>> {
+    let key_count = u32::deserialize_reader(reader)?;
+    if key_count > ReplicaSet::FourOfSix.replica_count().into() {
+        return Err(io::Error::other(
+            "ballot_keys has more entries than a roster",
+        ));
+    }
+    (0..key_count)
+        .map(|_| Option::deserialize_reader(reader))
+        .collect()
 }
 
 impl Hashable for LogState {
@@ -75,20 +92,23 @@ impl LogState {
         for (&task_id, task) in &mut self.tasks {
             for offset in task.descriptors.len() as u64..DESCRIPTOR_LOOKAHEAD {
                 let round = task.next_round.advance_by(offset);
-                task.descriptors.extend(rounds.contains(&round).then(|| {
-                    Descriptor {
-                        task_digest: task_id.0,
-                        spec_digest: task.spec_digest,
-                        round,
-                        seed_count: self.ballot_keys.len() as u8,
-                        selection_seed: Digest::hash_in_context(
-                            "onesum v1 log selection seed",
-                            &(entropy, task_id, round),
-                        )
-                        .0,
-                    }
-                }));
+                let is_planned = task.get_last_round().is_none_or(|last| round <= last);
+                task.descriptors
+                    .extend((is_planned && rounds.contains(&round)).then(|| {
+                        Descriptor {
+                            task_digest: task_id.0,
+                            spec_digest: task.spec_digest,
+                            round,
+                            seed_count: self.ballot_keys.len() as u8,
+                            selection_seed: Digest::hash_in_context(
+                                "onesum v1 log selection seed",
+                                &(entropy, task_id, round),
+                            )
+                            .0,
+                        }
+                    }));
             }
+            task.drop_unused_spec();
         }
     }
 }
@@ -96,7 +116,7 @@ impl LogState {
 /// One task's progress.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TaskState {
-    /// The digest of the task's parameters.
+    /// The digest of the spec of the rounds that are described from now on.
     pub spec_digest: Digest,
     /// The first round without an outcome.
     pub next_round: RoundNumber,
@@ -108,4 +128,6 @@ pub struct TaskState {
     pub last_outcome_digest: Digest,
     /// Whether the log decided that outcome, so that a certified state has its certificate.
     pub has_outcome: bool,
+    /// `None` for a task of the genesis, whose spec is in the trust file and cannot change.
+    pub plan: Option<TaskPlan>,
 }

@@ -186,13 +186,24 @@ impl Task {
     ) -> bool {
         let links = self.links();
         let link = &links[link_index].link;
-        let get_first_round = |link: &Link| Some(link.find_boundary(self.id())?.first_round);
+        // A link has no boundary for a task that was created under it, or deleted before it.
+        let creation_digest = self.definition().map(|definition| definition.link_digest);
+        let get_first_round = |link: &Link| match link.find_boundary(self.id()) {
+            Some(boundary) => Some(boundary.first_round),
+            None => (creation_digest == Some(link.digest())).then_some(RoundNumber::FIRST),
+        };
         // A recovery moves every task beyond the range of the earlier `recovery_count`.
         let end_round = (links.get(link_index + 1))
             .filter(|next| next.link.proposal.kind == LinkKind::RosterChange)
             .and_then(|next| get_first_round(&next.link))
             .map(|round| round.advance_by(if ends_round { 0 } else { DESCRIPTOR_LOOKAHEAD }));
-        get_first_round(link).is_some_and(|first_round| first_round <= round)
+        let is_deleted = (links[..link_index]
+            .iter()
+            .map(|signed| get_first_round(&signed.link)))
+        .skip_while(Option::is_none)
+        .any(|first_round| first_round.is_none());
+        !is_deleted
+            && get_first_round(link).is_some_and(|first_round| first_round <= round)
             && end_round.is_none_or(|end_round| round < end_round)
             && get_round_range(link.proposal.recovery_count).contains(&round)
     }

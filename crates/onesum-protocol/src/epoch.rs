@@ -11,9 +11,9 @@ use crate::chain::check_replacement;
 use crate::codec::decode_or_convert;
 use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
 use crate::{
-    ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
-    OWNER_THRESHOLD, Outcome, PolicyError, RoundNumber, SignedLink, SignedPolicy, Task, Trust,
-    Version,
+    Boundary, ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
+    OWNER_THRESHOLD, Outcome, PolicyError, RoundNumber, SignedLink, SignedPolicy, Task,
+    TaskDefinition, Trust, Version,
 };
 
 /// The start of an epoch.
@@ -45,6 +45,21 @@ pub enum EpochKind {
 }
 
 impl Epoch {
+    /// Returns the epoch that the genesis or recovery `link` begins for the task of `boundary`.
+    pub(crate) fn from_boundary(link: &Link, boundary: &Boundary) -> Self {
+        Self {
+            digest: link.digest(),
+            gap_start: boundary.gap_start,
+            first_round: boundary.first_round,
+            last_outcome_digest: boundary.last_outcome_digest,
+            absent_indexes: link.proposal.absent_indexes().to_vec(),
+            kind: match link.proposal.kind {
+                LinkKind::Genesis(_) => EpochKind::Genesis,
+                _ => EpochKind::Recovery,
+            },
+        }
+    }
+
     /// The rounds in which an existing certificate stands, and every other round counts as aborted.
     pub fn gap(&self) -> Range<RoundNumber> {
         self.gap_start..self.first_round
@@ -229,9 +244,12 @@ impl EpochChain {
 }
 
 impl Task {
-    /// Returns the trust file's task at the end of `chain`. The result may be older than `self`.
+    /// Returns this task at the end of `chain`. The result may be older than `self`.
     pub fn with_chain(&self, chain: &LinkChain) -> Result<Self, EpochError> {
         let (mut task, links) = (self.to_file_task(), chain.links());
+        if let Some(definition) = self.definition() {
+            return task.with_chain(chain)?.derive_task(definition);
+        }
         let Some(first) = links.first() else {
             return Ok(task);
         };
@@ -279,17 +297,8 @@ impl Task {
         {
             return Err(EpochError::OutOfRange(self.epoch_number() + 1));
         }
-        Ok((!is_new_task || !boundary.gap().is_empty()).then(|| Epoch {
-            digest: link.digest(),
-            gap_start: boundary.gap_start,
-            first_round: boundary.first_round,
-            last_outcome_digest: boundary.last_outcome_digest,
-            absent_indexes: link.proposal.absent_indexes().to_vec(),
-            kind: match link.proposal.kind {
-                LinkKind::Genesis(_) => EpochKind::Genesis,
-                _ => EpochKind::Recovery,
-            },
-        }))
+        Ok((!is_new_task || !boundary.gap().is_empty())
+            .then(|| Epoch::from_boundary(link, boundary)))
     }
 }
 
@@ -304,8 +313,37 @@ impl Trust {
             return self.with_chain(&links.with_policy(chain.policy())?);
         }
         let file_task = self.task.to_file_task();
+        let task = legacy::verify_epochs(chain.legacy_epochs(), &file_task, &self.owner_keys)?;
         Ok(Self {
-            task: legacy::verify_epochs(chain.legacy_epochs(), &file_task, &self.owner_keys)?,
+            task: (self.task.definition())
+                .map_or(Ok(task.clone()), |definition| task.derive_task(definition))?,
+            ..self.clone()
+        })
+    }
+
+    /// Returns the trust of the created task `definition`, under this trust's chain. It has that task's
+    /// trainers and no schema, and still this trust's `url_key`.
+    ///
+    /// It verifies only rounds that have the definition's spec.
+    pub fn for_task(&self, definition: &TaskDefinition) -> Result<Self, EpochError> {
+        let first_task = match self.task.definition() {
+            None => self.task.clone(),
+            Some(_) => {
+                let task = self.task.to_file_task();
+                Self {
+                    task,
+                    ..self.clone()
+                }
+                .with_epochs(&self.task.to_chain())?
+                .task
+            }
+        };
+        let trainer_keys = definition.spec.trainer_keys.clone();
+        Ok(Self {
+            task: first_task.derive_task(definition)?,
+            has_models: Some(!trainer_keys.is_empty()),
+            trainer_keys,
+            schema: None,
             ..self.clone()
         })
     }

@@ -101,6 +101,16 @@ pub struct Boundary {
 }
 
 impl Boundary {
+    /// Returns where a task starts that is created under a link with `recovery_count`.
+    pub(crate) fn for_new_task(task_id: TaskId, recovery_count: u32) -> Self {
+        Self {
+            task_id,
+            first_round: *get_round_range(recovery_count).start(),
+            gap_start: RoundNumber::FIRST,
+            last_outcome_digest: Digest::default(),
+        }
+    }
+
     /// The rounds in which an existing certificate stands, and every other round counts as aborted.
     pub fn gap(&self) -> Range<RoundNumber> {
         self.gap_start..self.first_round

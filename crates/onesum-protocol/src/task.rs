@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::legacy::{self, SignedEpoch};
 use crate::{
-    Digest, Epoch, EpochChain, EpochKind, Hashable, MIN_MEMBER_COUNT, PublicKey, ReplicaSet,
-    Roster, RoundNumber, SignedLink, SignedPolicy, TaskError, TaskId, TaskParameters, ValueType,
-    Version, v1,
+    Boundary, Digest, Epoch, EpochChain, EpochError, EpochKind, Hashable, LinkKind,
+    MIN_MEMBER_COUNT, PublicKey, ReplicaSet, Roster, RoundNumber, SignedLink, SignedPolicy,
+    TaskDefinition, TaskError, TaskId, TaskParameters, ValueType, Version, v1,
 };
 
 /// A task at one epoch, with those before it. Clones share their data. It serializes as the trust file's.
@@ -28,9 +28,19 @@ struct TaskData {
     /// What began this epoch, unless it is a trust file's.
     epoch: Option<Epoch>,
     /// The verified chain, up to the last link of this epoch.
-    chain: EpochChain,
+    chain: Arc<EpochChain>,
+    /// `None` for the task of the trust file.
+    creation: Option<Arc<Creation>>,
     /// The preceding epoch. Before the trust file's comes the version 1 task, if `first_round` is above 1.
     predecessor: Option<Task>,
+}
+
+/// Where a task that a delegate created comes from.
+#[derive(Debug, PartialEq, Eq)]
+struct Creation {
+    definition: TaskDefinition,
+    /// The trust file's task, without any link.
+    file_task: Task,
 }
 
 impl Task {
@@ -56,7 +66,8 @@ impl Task {
             spec_digest: parameters.hash_spec(&layout),
             predecessor: predecessor.transpose()?,
             epoch: None,
-            chain: EpochChain::default(),
+            chain: Arc::default(),
+            creation: None,
             parameters,
             layout,
             version,
@@ -75,9 +86,9 @@ impl Task {
         };
         let mut data = self.begin_epoch(epoch);
         data.digest = signed.epoch.digest();
-        data.chain = EpochChain::from_legacy_epochs(
+        data.chain = Arc::new(EpochChain::from_legacy_epochs(
             [self.0.chain.legacy_epochs(), std::slice::from_ref(signed)].concat(),
-        );
+        ));
         Self(Arc::new(data))
     }
 
@@ -87,8 +98,82 @@ impl Task {
         let mut data =
             epoch.map_or_else(|| TaskData::clone(&self.0), |epoch| self.begin_epoch(epoch));
         (data.version, data.digest) = (Version::V3, self.id().0);
-        data.chain = EpochChain::from_links(links.to_vec());
+        data.chain = Arc::new(EpochChain::from_links(links.to_vec()));
         Self(Arc::new(data))
+    }
+
+    /// Returns the created task of `definition`, under the chain of this task of the trust file. Both
+    /// share that chain. It must be empty, or have the link under which the task was created.
+    ///
+    /// # Panics
+    /// If this task is itself a created one.
+    pub fn derive_task(&self, definition: &TaskDefinition) -> Result<Self, EpochError> {
+        assert!(
+            self.definition().is_none(),
+            "self is the task of the trust file"
+        );
+        let file_task = self.to_file_task();
+        let keys = file_task.parameters();
+        let (parameters, layout, spec_digest) = (definition.spec)
+            .validate(keys.voting_keys.clone(), keys.enrolment_key)
+            .map_err(|_| EpochError::OtherTask)?;
+        let creation_index =
+            (self.links().iter()).position(|signed| signed.link.digest() == definition.link_digest);
+        if definition.created_task_count == 0
+            || (definition.spec.version == 1 && spec_digest != definition.first_spec_digest)
+            || (creation_index.is_none() && !self.links().is_empty())
+        {
+            return Err(EpochError::OtherTask);
+        }
+        let id = definition.compute_id();
+        let mut task = Self(Arc::new(TaskData {
+            parameters,
+            layout,
+            id,
+            digest: id.0,
+            spec_digest,
+            version: Version::V3,
+            epoch: None,
+            chain: Arc::default(),
+            creation: Some(Arc::new(Creation {
+                definition: definition.clone(),
+                file_task,
+            })),
+            predecessor: None,
+        }));
+        for linked in Vec::from_iter(self.iterate_backwards()).into_iter().rev() {
+            let links = linked.links();
+            let begins_epoch =
+                |signed: &SignedLink| signed.link.proposal.kind != LinkKind::RosterChange;
+            let Some(link_index) = links.iter().rposition(begins_epoch) else {
+                continue;
+            };
+            // Before its creation the task has had no round, and after its deletion it has no boundary.
+            let link = &links[link_index].link;
+            let boundary = match Some(link_index) <= creation_index {
+                true => Some(Boundary::for_new_task(id, link.proposal.recovery_count)),
+                false => link.find_boundary(id).copied(),
+            };
+            let mut data = match boundary.filter(|boundary| !boundary.gap().is_empty()) {
+                Some(boundary) => task.begin_epoch(Epoch::from_boundary(link, &boundary)),
+                None => TaskData::clone(&task.0),
+            };
+            data.chain = Arc::clone(&linked.0.chain);
+            task = Self(Arc::new(data));
+        }
+        Ok(task)
+    }
+
+    /// The definition of a task that a delegate created.
+    pub fn definition(&self) -> Option<&TaskDefinition> {
+        Some(&self.0.creation.as_ref()?.definition)
+    }
+
+    /// The id of the trust file's task, which all tasks of its deployment share.
+    pub fn deployment_id(&self) -> Digest {
+        (self.0.creation.as_ref())
+            .map_or(self.id(), |creation| creation.file_task.id())
+            .0
     }
 
     fn begin_epoch(&self, epoch: Epoch) -> TaskData {
@@ -103,7 +188,7 @@ impl Task {
         self.0.version
     }
 
-    /// The task's permanent id, which is the digest of the trust file's task.
+    /// The task's permanent id. That of the trust file's task is its digest.
     pub fn id(&self) -> TaskId {
         self.0.id
     }
@@ -181,7 +266,7 @@ impl Task {
     pub(crate) fn with_policy(&self, policy: Option<&SignedPolicy>) -> Self {
         let chain = self.to_chain().with_policy(policy.cloned());
         Self(Arc::new(TaskData {
-            chain,
+            chain: Arc::new(chain),
             ..TaskData::clone(&self.0)
         }))
     }
@@ -216,7 +301,7 @@ impl Task {
 
     /// Returns the chain that leads from the trust file to this task.
     pub fn to_chain(&self) -> EpochChain {
-        self.0.chain.clone()
+        EpochChain::clone(&self.0.chain)
     }
 
     /// Returns the task that `round` belongs to: the latest whose `first_round` is not above it.
@@ -234,8 +319,11 @@ impl Task {
 
     /// Returns the trust file's task without any link.
     pub(crate) fn to_file_task(&self) -> Self {
+        if let Some(creation) = &self.0.creation {
+            return creation.file_task.clone();
+        }
         Self(Arc::new(TaskData {
-            chain: EpochChain::default(),
+            chain: Arc::default(),
             ..TaskData::clone(&self.root().0)
         }))
     }
@@ -349,7 +437,7 @@ impl TryFrom<TaskTable> for Task {
 
 impl From<Task> for TaskTable {
     fn from(task: Task) -> Self {
-        let task = task.root();
+        let task = task.to_file_task();
         let (parameters, has_limits) = (task.parameters(), task.version() != Version::V1);
         Self {
             dimension: parameters.dimension,

@@ -4,6 +4,7 @@ mod layout;
 mod links;
 mod mutants;
 mod rounds;
+mod tasks;
 mod uploads;
 
 pub use onesum_crypto::testing::{Check, Fault};
@@ -194,7 +195,7 @@ impl Fixture {
     /// Attests `ballot_key` as the platform of `replica_index` does.
     pub fn attest(&self, replica_index: u8, ballot_key: PublicKey) -> Signed<Attestation> {
         let attestation = Attestation {
-            deployment_id: self.trust.task.id().0,
+            deployment_id: self.trust.task.deployment_id(),
             replica_index,
             measurement: self.trust.measurements[0],
             memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,

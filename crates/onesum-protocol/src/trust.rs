@@ -61,7 +61,7 @@ impl Trust {
     pub fn to_anchor(&self) -> Result<TrustAnchor, MigrationRequired> {
         let parameters = self.task.root().parameters();
         Ok(TrustAnchor {
-            deployment_id: self.task.id().0,
+            deployment_id: self.task.deployment_id(),
             authorities: Authorities {
                 voting_keys: parameters.voting_keys.clone(),
                 owner_keys: (self.owner_keys[..].try_into()).map_err(|_| MigrationRequired)?,

@@ -3,7 +3,7 @@
 //! A feeder keeps no position that matters: each reply names the members that the replica holds,
 //! and the next request continues from there. Any number of aggregators can feed at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -57,6 +57,8 @@ impl<'a> ClosedRound<'a> {
 struct CheckedMembers {
     ballot_key: Option<PublicKey>,
     sets: BTreeMap<RoundNumber, MemberSet>,
+    /// The rounds for which it had no memory. They are fed once they are closed.
+    deferred_rounds: BTreeSet<RoundNumber>,
 }
 
 impl Quorum {
@@ -169,6 +171,7 @@ impl Quorum {
             .sets
             .retain(|&round, _| round >= task.next_round && checked.ballot_key == ballot_key);
         checked.ballot_key = ballot_key;
+        (checked.deferred_rounds).retain(|&round| round >= task.next_round);
 
         let mut result = Ok(());
         for round in source.list_rounds().await? {
@@ -177,21 +180,34 @@ impl Quorum {
             if round.round < task.next_round || !has_seeds {
                 continue;
             }
-            result = result.and(
-                if round.round < task.next_round.advance_by(ACCUMULATOR_COUNT) {
-                    self.feed_round(replica_index, &round, None, source).await
-                } else {
-                    let set = checked.sets.entry(round.round).or_default();
-                    self.check_round(replica_index, &round, set, source).await
-                },
-            );
+            let has_accumulator = round.round < task.next_round.advance_by(ACCUMULATOR_COUNT)
+                && !checked.deferred_rounds.contains(&round.round);
+            let mut round_result = Err(Refusal::AccumulatorsFull.into());
+            if has_accumulator {
+                round_result = self.feed_round(replica_index, &round, None, source).await;
+            }
+            if round_result == Err(Refusal::AccumulatorsFull.into()) {
+                checked
+                    .deferred_rounds
+                    .extend(has_accumulator.then_some(round.round));
+                let set = checked.sets.entry(round.round).or_default();
+                round_result = self.check_round(replica_index, &round, set, source).await;
+            }
+            result = result.and(round_result);
             if let Err(ReplicaError::Link(_)) = result {
                 break;
             }
         }
         result?;
         if let Some(ballot_key) = ballot_key.filter(|_| needs_repair) {
-            (self.send_request(replica_index, Request::ConfirmRepair { ballot_key })).await?;
+            (self.send_request(
+                replica_index,
+                Request::ConfirmRepair {
+                    task_id: self.0.task_id,
+                    ballot_key,
+                },
+            ))
+            .await?;
             self.lock_observations(replica_index).needs_repair = false;
         }
         Ok(())
@@ -216,8 +232,14 @@ impl Quorum {
             let reply = match known {
                 // An empty append only asks for the progress, which other aggregators advance too.
                 None => {
-                    self.append_batches(replica_index, round.round, MemberSet::default(), None)
-                        .await?
+                    self.append_batches(
+                        replica_index,
+                        round.round,
+                        MemberSet::default(),
+                        None,
+                        false,
+                    )
+                    .await?
                 }
                 // Another aggregator has read further in the ledger.
                 Some(known) if known.count > target_count && final_set.is_none() => return Ok(()),
@@ -228,8 +250,15 @@ impl Quorum {
                         return Ok(());
                     }
                     let missing = is_prefix.then_some(known.count..target_count);
-                    self.advance_feed(replica_index, round, known, missing, source)
-                        .await?
+                    self.advance_feed(
+                        replica_index,
+                        round,
+                        known,
+                        missing,
+                        final_set.is_some(),
+                        source,
+                    )
+                    .await?
                 }
             };
             let Reply::Progress(progress) = reply else {
@@ -251,6 +280,7 @@ impl Quorum {
         round: &RoundMembers,
         known: MemberSet,
         missing: Option<Range<u32>>,
+        is_closed: bool,
         source: &dyn BatchSource,
     ) -> Result<Reply, ReplicaError> {
         let mut batches = match missing {
@@ -277,14 +307,16 @@ impl Quorum {
         let mut batches = self
             .view_batches(replica_index, round.round, &batches)
             .await?;
-        let append = self.append_batches(replica_index, round.round, known, Some(&batches));
+        let append =
+            self.append_batches(replica_index, round.round, known, Some(&batches), is_closed);
         match append.await {
             Err(ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
                 let repair = self.repair_batches(&mut batches, source).await;
                 self.lock_observations(replica_index).has_failed_repair =
                     repair == Err(ReplicaError::SeedsUnavailable);
                 repair?;
-                (self.append_batches(replica_index, round.round, known, Some(&batches))).await
+                (self.append_batches(replica_index, round.round, known, Some(&batches), is_closed))
+                    .await
             }
             result => {
                 self.lock_observations(replica_index).has_failed_repair &= result.is_err();
@@ -299,12 +331,14 @@ impl Quorum {
         round: RoundNumber,
         prefix: MemberSet,
         batches: Option<&ReplicaBatches>,
+        is_closed: bool,
     ) -> Result<Reply, ReplicaError> {
         let build_request = |_: &_| Request::AppendEntries {
             task_id: self.0.task_id,
             round,
             prefix,
             batches: batches.map(ReplicaBatches::to_views).unwrap_or_default(),
+            is_closed,
         };
         self.call_member(replica_index, build_request).await
     }

@@ -38,7 +38,9 @@ impl Quorum {
         let challenge = Digest(*generate_secret());
         let reply = client.fetch_status(replica_index, challenge).await?;
         let ballot_key = reply.attestation.statement.ballot_key;
-        let Status { ledger_mark, .. } = reply.status.statement;
+        let Status {
+            mut ledger_marks, ..
+        } = reply.status.statement;
         Ok(ReplicaRecords {
             is_member: (state.iter())
                 .any(|state| state.state().has_member(replica_index, ballot_key)),
@@ -47,7 +49,7 @@ impl Quorum {
             measurement: reply.attestation.statement.measurement,
             state,
             trust,
-            ledger_mark,
+            ledger_mark: ledger_marks.remove(&self.0.task_id),
         })
     }
 }

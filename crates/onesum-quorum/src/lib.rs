@@ -37,6 +37,7 @@ mod repair;
 mod state;
 mod status;
 mod tally;
+mod tasks;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod watermark;

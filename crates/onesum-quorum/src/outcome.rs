@@ -74,26 +74,38 @@ impl Quorum {
         if let Some(known) = known.filter(|known| (known.round, known.epoch) == (round, epoch)) {
             return Ok(known.votes);
         }
-        let fetch_share = |index| async move {
-            let request = |_: &_| Request::Log(log::Request::GetSeedShare { task_id, round });
-            let reply = to_log_response(self.call_member(index, request).await?)?;
-            let log::Reply::Vote(vote) = reply.0? else {
-                return Err(ReplicaError::from_unexpected_reply());
-            };
-            require_replica(vote.signer_index, index)?;
-            (vote.verify(&SeedShare { task_id, round }, &state.state().ballot_keys))
-                .map_err(ReplicaError::from_invalid)?;
-            Ok(vote)
-        };
-        let quorum_size = state.replica_set().quorum_size();
-        let replies = gather_replies(self.list_replicas(), quorum_size, fetch_share).await?;
-        let votes = Vec::from_iter(replies.into_iter().map(|(_, vote)| vote));
+        let request = Request::Log(log::Request::GetSeedShare { task_id, round });
+        let votes = self
+            .gather_shares(state, &request, SeedShare { task_id, round })
+            .await?;
         *self.0.seed_shares.lock() = Some(SeedShares {
             round,
             epoch,
             votes: votes.clone(),
         });
         Ok(votes)
+    }
+
+    /// Returns the votes on `share` with which a quorum of the members of `state` answer `request`.
+    pub(crate) async fn gather_shares(
+        &self,
+        state: &VerifiedState,
+        request: &Request,
+        share: SeedShare,
+    ) -> Result<Vec<Vote>, QuorumError> {
+        let fetch_share = |index| async move {
+            let reply = to_log_response(self.call_member(index, |_| request.clone()).await?)?;
+            let log::Reply::Vote(vote) = reply.0? else {
+                return Err(ReplicaError::from_unexpected_reply());
+            };
+            require_replica(vote.signer_index, index)?;
+            (vote.verify(&share, &state.state().ballot_keys))
+                .map_err(ReplicaError::from_invalid)?;
+            Ok(vote)
+        };
+        let quorum_size = state.replica_set().quorum_size();
+        let replies = gather_replies(self.list_replicas(), quorum_size, fetch_share).await?;
+        Ok(Vec::from_iter(replies.into_iter().map(|(_, vote)| vote)))
     }
 
     fn get_task_state<'a>(&self, state: &'a VerifiedState) -> Result<&'a TaskState, CommandError> {

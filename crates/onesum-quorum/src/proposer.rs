@@ -20,7 +20,7 @@ const MAX_BALLOT_COUNT: u32 = 12;
 /// Bounds the calls to one replica in one decision. A ballot takes three.
 const MAX_CALL_COUNT: u32 = 5 * MAX_BALLOT_COUNT;
 
-/// Bounds the commands of one call. Each is its own, or one of another proposer.
+/// Bounds the commands of one call, besides two for each other task. Each is its own, or one of another proposer.
 const MAX_COMMAND_COUNT: usize = 8;
 
 /// The wait before a new ballot is up to 255 of these for each failed one, besides the round trips.
@@ -49,7 +49,8 @@ impl Quorum {
         F: Future<Output = Result<Step<T>, QuorumError>>,
     {
         let (mut state, mut is_adopted) = (self.load_state().await?, false);
-        for _ in 0..MAX_COMMAND_COUNT {
+        let other_task_count = state.state().tasks.len().saturating_sub(1);
+        for _ in 0..MAX_COMMAND_COUNT + 2 * other_task_count {
             match plan_step(state.clone()).await {
                 Ok(Step::Propose(command)) => {
                     state = self.decide_command(state, command, closed_round).await?;
@@ -73,7 +74,15 @@ impl Quorum {
         command: Command,
         closed_round: Option<&ClosedRound<'_>>,
     ) -> Result<VerifiedState, QuorumError> {
-        let _turn = self.0.decision_lock.lock().await;
+        let mut last_decided = self.0.decision_lock.lock().await;
+        // Other tasks' commands may have been decided meanwhile. Most leave this one valid.
+        let is_later = |last: &VerifiedState| {
+            last.state().is_later_than(state.state()) && self.keep_state(last.clone()).is_ok()
+        };
+        let state = match last_decided.clone().filter(is_later) {
+            Some(last) if last.apply_command(&command).is_err() => return Ok(last),
+            last => last.unwrap_or(state),
+        };
         let spare_count = state.replica_set().spare_count();
         let mut proposer = Proposer::new(state, command);
         let mut pending = FuturesUnordered::new();
@@ -86,7 +95,7 @@ impl Quorum {
                     // This fails only if the caller has bound the client to another history.
                     (self.keep_state(decision.state.clone()))
                         .map_err(|_| QuorumError::Contended)?;
-                    return Ok(decision.state);
+                    return Ok(last_decided.insert(decision.state).clone());
                 }
                 Some(Err(_)) => break,
                 None => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onesum_enclave::message::{Call, Reply, Request, count_required_peers};
 use onesum_log::VerifiedState;
-use onesum_protocol::{Document, ReplicaSet, TaskId, Trust};
+use onesum_protocol::{Digest, Document, ReplicaSet, TaskId, Trust};
 use onesum_transport::ClientTls;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -26,6 +26,7 @@ pub struct Quorum(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub task_id: TaskId,
+    pub deployment_id: Digest,
     /// Its last genesis or recovery link is the history to which the client is bound.
     /// The lock is also held while `state` changes.
     pub trust: Mutex<Arc<Trust>>,
@@ -33,13 +34,16 @@ pub(crate) struct Shared {
     pub state: watch::Sender<Option<VerifiedState>>,
     /// By replica index.
     pub connections: Vec<Connection>,
-    /// Held during a decision, so that this client's commands do not compete.
-    pub decision_lock: tokio::sync::Mutex<()>,
+    /// Held during a decision, so that the commands of the clients of [`Quorum::with_trust`] do not
+    /// compete. It has the last state that one of them decided.
+    pub decision_lock: DecisionLock,
     pub seed_shares: Mutex<Option<SeedShares>>,
     pub feeder_wakeups: watch::Sender<()>,
     pub batch_cache: BatchCache,
     pub balancer: Balancer,
 }
+
+type DecisionLock = Arc<tokio::sync::Mutex<Option<VerifiedState>>>;
 
 impl Quorum {
     /// Addresses the launchers at `urls`, by replica index. It reads `tls` but connects lazily.
@@ -50,15 +54,24 @@ impl Quorum {
 
     /// Uses `links`, by replica index. A replica of the roster without a link is unreachable.
     pub fn with_links(trust: Trust, links: impl IntoIterator<Item = Arc<dyn ReplicaLink>>) -> Self {
+        Self::with_lock(trust, links, DecisionLock::default())
+    }
+
+    fn with_lock(
+        trust: Trust,
+        links: impl IntoIterator<Item = Arc<dyn ReplicaLink>>,
+        decision_lock: DecisionLock,
+    ) -> Self {
         let mut connections = Vec::from_iter(links.into_iter().map(Connection::new));
         let max_count = ReplicaSet::FourOfSix.replica_count().into();
         connections.resize_with(max_count, || Connection::new(Arc::new(MissingLink)));
         Self(Arc::new(Shared {
             task_id: trust.task.id(),
+            deployment_id: trust.task.deployment_id(),
             trust: Mutex::new(Arc::new(trust)),
             state: watch::Sender::default(),
             connections,
-            decision_lock: Default::default(),
+            decision_lock,
             seed_shares: Mutex::default(),
             feeder_wakeups: watch::Sender::default(),
             batch_cache: BatchCache::default(),
@@ -66,12 +79,12 @@ impl Quorum {
         }))
     }
 
-    /// Returns a new client of the same replicas, which is bound to the history of `trust`.
+    /// Returns a new client of the same replicas, which is bound to the task and the history of `trust`.
     #[must_use]
     pub fn with_trust(&self, trust: Trust) -> Self {
         let connections = self.0.connections.iter();
         let links = connections.map(|connection| Arc::clone(&connection.link));
-        Self::with_links(trust, links)
+        Self::with_lock(trust, links, Arc::clone(&self.0.decision_lock))
     }
 
     /// The size and the quorum of the latest known roster.
@@ -120,7 +133,7 @@ impl Quorum {
         let connection = (self.0.connections.get(usize::from(replica_index)))
             .ok_or_else(|| LinkError(MISSING_LINK_MESSAGE.into()))?;
         let frame = Call {
-            deployment_id: self.0.task_id.0,
+            deployment_id: self.0.deployment_id,
             replica_index: Some(replica_index),
             request,
         }

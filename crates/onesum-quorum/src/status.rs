@@ -104,10 +104,10 @@ impl Quorum {
             next_round: task.next_round,
             holds_release: task.has_release,
             watermarks: task.watermarks,
-            ledger_mark: status.ledger_mark,
+            ledger_mark: status.ledger_marks.remove(&self.0.task_id),
             peak_memory_bytes: self.lock_observations(replica_index).peak_memory_bytes,
             unconfirmed_start: task.unconfirmed_start,
-            needs_repair: status.needs_repair,
+            needs_repair: task.needs_repair,
         })
     }
 
@@ -145,7 +145,9 @@ impl Quorum {
                 ));
             }
             let mut observed = self.lock_observations(replica_index);
-            (observed.adopted_digest, observed.needs_repair) = (held_digest, status.needs_repair);
+            observed.adopted_digest = held_digest;
+            observed.needs_repair =
+                (status.tasks.get(&self.0.task_id)).is_some_and(|task| task.needs_repair);
             return Ok(reply);
         }
         Err(ReplicaError::from_invalid("its state keeps changing"))

@@ -42,7 +42,7 @@ impl Quorum {
         }
     }
 
-    /// Like [`Self::swap_watermark`], for the replica's ledger mark.
+    /// Like [`Self::swap_watermark`], for the task's ledger mark.
     pub async fn swap_ledger_mark(
         &self,
         replica_index: u8,
@@ -50,6 +50,7 @@ impl Quorum {
         new: Signed<LedgerMark>,
     ) -> Result<SwapReply<LedgerMark>, ReplicaError> {
         let build_request = |epoch| Request::SwapLedgerMark {
+            task_id: self.0.task_id,
             epoch,
             expected: expected.clone(),
             new: new.clone(),

@@ -42,7 +42,7 @@ impl Deployment {
             })
         };
         Ok(saved.filter(|request| {
-            request.to_proposal().roster.deployment_id == self.trust.task.id().0
+            request.to_proposal().roster.deployment_id == self.trust.task.deployment_id()
                 && find_start(request).is_some_and(follows_ledger)
         }))
     }

@@ -96,7 +96,7 @@ impl FaultInjector<'_> {
 
     /// Like [`Self::wait_for_catch_up`], and until they have the seeds of every unfinished round.
     pub async fn wait_for_repair(&self, indexes: &[usize]) {
-        self.wait_for_voters(indexes, |status| !status.needs_repair)
+        self.wait_for_voters(indexes, |status| !status.needs_repair())
             .await;
     }
 

@@ -18,7 +18,9 @@ pub use refusal::Refusal;
 pub use status::{
     EpochId, LogPosition, Role, Status, StatusReply, TaskStatus, count_required_peers,
 };
-pub use watermark::{Exclusion, LedgerMark, MAX_LEDGER_MARK_BYTES, Watermark};
+pub use watermark::{
+    Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Watermark,
+};
 
 /// The launcher's endpoint: a POST of an encoded [`Call`] returns an encoded [`Reply`].
 pub const CALL_PATH: &str = "/v1/call";
@@ -35,8 +37,8 @@ pub const MAX_APPEND_BATCH_COUNT: usize = 64;
 /// The longest encoded [`Call`]. It bounds a worker's memory; see `journal/enclave-memory.md`.
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 
-/// The longest encoded [`Call`] that is not a [`CallKind::Job`]. A decoded state can be many times larger.
-pub const MAX_ORDERED_REQUEST_BYTES: usize = 256 << 10;
+/// The longest encoded [`Call`] that is not a [`CallKind::Job`]. It bounds a certified state, with its chain.
+pub const MAX_ORDERED_REQUEST_BYTES: usize = 1 << 20;
 
 /// The longest encoded [`Reply`]: a [`Reply::Key`] fits.
 pub const MAX_REPLY_BYTES: usize = 3 << 20;
@@ -72,7 +74,15 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
+}
+
+/// The header, the deployment id, the replica index and the request's tag.
+type CallPrefix = ([u8; 5], Digest, Option<u8>, u8);
+
+/// Reads the task of an encoded [`CallKind::Job`], which is the first field of each such request.
+pub fn read_job_task(mut call: &[u8]) -> Option<TaskId> {
+    Some(<(CallPrefix, TaskId)>::deserialize(&mut call).ok()?.1)
 }
 
 /// How a call is scheduled.
@@ -91,7 +101,7 @@ pub enum CallKind {
 impl CallKind {
     /// Reads the kind from the tag of an encoded [`Call`]'s request, without decoding the rest.
     pub fn from_encoded(mut call: &[u8]) -> Self {
-        match <([u8; 5], Digest, Option<u8>, u8)>::deserialize(&mut call) {
+        match CallPrefix::deserialize(&mut call) {
             Ok((.., 0..=3)) => Self::Job,
             Ok((.., 4 | 5)) => Self::Log,
             Ok((.., 6)) => Self::Status,
@@ -110,6 +120,7 @@ impl CallKind {
 
 /// A request to one replica. [`CallKind::from_encoded`] depends on the order of the variants.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request is handled at once")]
 pub enum Request {
     /// Checks uploads, and votes on those that pass. Returns [`Reply::Batch`].
     SignBatch {
@@ -135,6 +146,8 @@ pub enum Request {
         /// At most [`count_max_batches`] batches of [`MAX_APPEND_COUNT`] members in all. The
         /// round's first batch fixes its model until a reset.
         batches: Vec<BatchView>,
+        /// Whether the round's list is final, so that its accumulator may displace others.
+        is_closed: bool,
     },
     /// Seals the seeds that the replica has in common with a peer. Returns [`Reply::Envelopes`].
     ForwardSeeds {
@@ -221,11 +234,13 @@ pub enum Request {
     },
     /// Stores `new` if the ledger mark is exactly `expected`. Returns [`Reply::LedgerMark`].
     SwapLedgerMark {
+        /// The task whose mark it is.
+        task_id: TaskId,
         /// The epoch in which the caller counts the reply toward a quorum.
         epoch: EpochId,
         /// The statement that the caller last saw at this replica.
         expected: Option<LedgerMark>,
-        /// A mark with at most [`MAX_LEDGER_MARK_BYTES`] of content.
+        /// A mark with at most [`MAX_LEDGER_MARK_BYTES`] or [`MAX_CREATED_MARK_BYTES`] of content.
         new: Signed<LedgerMark>,
     },
     /// Clears one task's [`TaskStatus::unconfirmed_start`]. Returns [`Reply::Done`].
@@ -235,8 +250,10 @@ pub enum Request {
         /// Any other value stays.
         unconfirmed_start: Digest,
     },
-    /// Clears [`Status::needs_repair`]. Returns [`Reply::Done`].
+    /// Clears one task's [`TaskStatus::needs_repair`]. Returns [`Reply::Done`].
     ConfirmRepair {
+        /// The task whose unfinished rounds were repaired.
+        task_id: TaskId,
         /// The key of the process that was repaired. Any other process ignores the request.
         ballot_key: PublicKey,
     },
@@ -309,5 +326,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 }

@@ -29,7 +29,9 @@ pub enum Refusal {
     OtherEpoch(EpochId),
     #[error("no task has this task_id")]
     UnknownTask,
-    #[error("the task's spec_digest is not that of the replica's trust file")]
+    #[error(
+        "the task's spec_digest is neither that of the replica's trust file nor that of a created task"
+    )]
     UnknownSpec,
     #[error("the replica is still waiting for the outcome of round {next_round}")]
     Behind { next_round: RoundNumber },
@@ -67,6 +69,10 @@ pub enum Refusal {
     RecoveryNotPermitted { proposal_digest: Digest },
     #[error("the genesis does not continue the replica's state of an earlier release: {0}")]
     EarlierState(String),
+    #[error(
+        "other rounds take the memory for accumulators; a closed round gets it once those are released"
+    )]
+    AccumulatorsFull,
 }
 
 impl Refusal {

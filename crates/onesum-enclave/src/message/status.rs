@@ -112,21 +112,24 @@ pub struct Status {
     /// Whether its ballot key has completed a catch-up, or signed the genesis or recovery. Otherwise
     /// it may lack a watermark or ledger mark that an earlier member of its index acknowledged.
     pub is_admitted: bool,
-    /// Whether it joined a running log, and no leader has confirmed that it can open its seeds.
-    pub needs_repair: bool,
     /// Empty unless the replica is a member.
     pub tasks: BTreeMap<TaskId, TaskStatus>,
-    /// The ledger mark, once one has been stored.
-    pub ledger_mark: Option<Signed<LedgerMark>>,
+    /// Each task's ledger mark, once one has been stored.
+    pub ledger_marks: BTreeMap<TaskId, Signed<LedgerMark>>,
     /// Whether it was started on a state of an earlier release, and has adopted no state since.
     pub has_earlier_state: bool,
 }
 
 impl Hashable for Status {
-    const CONTEXT: &'static str = "onesum v7 replica status";
+    const CONTEXT: &'static str = "onesum v8 replica status";
 }
 
 impl Status {
+    /// Whether any task [needs repair](TaskStatus::needs_repair).
+    pub fn needs_repair(&self) -> bool {
+        self.tasks.values().any(|task| task.needs_repair)
+    }
+
     /// Returns the status if a member of `state` signed it for `challenge`, in the epoch of `state`.
     pub fn verify<'a>(
         signed: &'a Signed<Self>,
@@ -153,4 +156,6 @@ pub struct TaskStatus {
     /// The boot nonce of the last start that joined, or whose host could not show that its disk was
     /// not reverted. A catch-up from confirmed peers clears it, and so do the task's devices.
     pub unconfirmed_start: Option<Digest>,
+    /// Whether it joined a running log, and no leader has confirmed that it can open the task's seeds.
+    pub needs_repair: bool,
 }

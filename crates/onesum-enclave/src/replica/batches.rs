@@ -1,8 +1,8 @@
 //! The requests that open seeds and keep nothing: signing a batch, and checking or forwarding envelopes.
 
-use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
+use std::sync::Arc;
 
-use onesum_crypto::{CheckedSeeds, RoundParameters, SeedChecker};
+use onesum_crypto::CheckedSeeds;
 use onesum_protocol::{
     BatchSigner, DESCRIPTOR_LOOKAHEAD, MAX_BATCH_SIZE, MemberView, ModelDigest, Round, RoundKey,
     RoundNumber, TaskId, UploadView,
@@ -114,36 +114,5 @@ impl SeedHolder {
 
     fn open_seeds(&self, member: &MemberView) -> Option<CheckedSeeds> {
         (member.open_seeds(&self.round, self.replica_index, &self.round_key)).ok()
-    }
-}
-
-/// The checker of the latest batch's round and model. It takes megabytes, so only one ever exists:
-/// a batch of another round waits for those that use it.
-#[derive(Default)]
-pub(super) struct SeedCheckerCache(RwLock<Option<(RoundParameters, SeedChecker)>>);
-
-impl SeedCheckerCache {
-    fn use_checker<T>(
-        &self,
-        parameters: RoundParameters,
-        operation: impl FnOnce(&SeedChecker) -> T,
-    ) -> T {
-        let is_current = |cached: &Option<(RoundParameters, _)>| {
-            (cached.as_ref()).is_some_and(|(held, _)| *held == parameters)
-        };
-        let mut reader = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        if !is_current(&reader) {
-            drop(reader);
-            let mut writer = self.0.write().unwrap_or_else(PoisonError::into_inner);
-            if !is_current(&writer) {
-                *writer = None;
-                let checker = SeedChecker::new(&parameters)
-                    .expect("the operating system provides random bytes");
-                *writer = Some((parameters, checker));
-            }
-            reader = RwLockWriteGuard::downgrade(writer);
-        }
-        let (_, checker) = reader.as_ref().expect("the checker is current");
-        operation(checker)
     }
 }

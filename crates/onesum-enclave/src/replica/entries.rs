@@ -4,19 +4,18 @@
 //! therefore never undo each other's work: a request that lost a race only reports the progress.
 //! An accumulator is a function of the member list alone, so it is never stored.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use onesum_crypto::ReplicaSum;
 use onesum_protocol::{
-    AppendError, BatchError, BatchSums, BatchView, Digest, MemberAccumulator, MemberSet,
-    RoundNumber, TaskId,
+    AppendError, BatchError, BatchSums, BatchView, Digest, MemberSet, RoundNumber, TaskId,
 };
 
+use super::accumulators::{Accumulator, SharedAccumulator};
 use super::{Answer, Replica, SeedHolder};
 use crate::Workers;
 use crate::device_set::DeviceTable;
 use crate::message::{MAX_APPEND_BATCH_COUNT, MAX_APPEND_COUNT, Refusal, Reply};
-use crate::workers::lock_mutex;
 
 /// The round being finalized, and the one that is open meanwhile.
 const ACCUMULATED_ROUND_COUNT: u64 = 2;
@@ -27,25 +26,10 @@ const MAX_THREAD_COUNT: usize = 2;
 /// The fewest members for which a request uses a second thread.
 const MIN_MEMBERS_PER_THREAD: usize = 32;
 
-pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
-
-/// One round's sums, or `None` while it has no member. No thread holds the lock while it opens seeds.
-#[derive(Default)]
-pub(super) struct SharedAccumulator(Arc<Mutex<Option<Accumulator>>>);
-
-/// A clone of a replica shares nothing with the original.
-#[cfg(feature = "testing")]
-impl Clone for SharedAccumulator {
-    fn clone(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.lock_sums().clone())))
-    }
-}
+/// The memory of one summed row: a point of four field elements.
+const ROW_BYTES: usize = 160;
 
 impl SharedAccumulator {
-    pub fn lock_sums(&self) -> MutexGuard<'_, Option<Accumulator>> {
-        lock_mutex(&self.0)
-    }
-
     /// Adds all of `batches` if the accumulator holds `prefix`, or none of them.
     fn append_batches(
         &self,
@@ -90,23 +74,32 @@ impl Replica {
         round: RoundNumber,
         prefix: MemberSet,
         batches: Vec<BatchView>,
+        is_closed: bool,
     ) -> Result<Answer, Refusal> {
         self.require_seed_round(task_id, round, ACCUMULATED_ROUND_COUNT)?;
         Refusal::check_count("batches", batches.len(), MAX_APPEND_BATCH_COUNT)?;
         Refusal::check_count("members", count_members(&batches), MAX_APPEND_COUNT)?;
-        let accumulator = self.accumulators.entry((task_id, round)).or_default();
-        let accumulator = SharedAccumulator(Arc::clone(&accumulator.0));
-        let Some(first_batch) = batches.first() else {
-            let progress = get_progress(accumulator.lock_sums().as_ref());
+        let progress = self.get_progress(task_id, round);
+        let Some(first_batch) = batches.first().filter(|_| prefix == progress) else {
             return Ok(Answer::Reply(Reply::Progress(progress)));
         };
         let model_digest = first_batch.certificate.statement.model_digest;
         let holder = self.derive_holder(task_id, round, model_digest)?;
         let (workers, hash_key) = (self.workers.clone(), self.boot_nonce);
-        // A sum takes twice as much memory as its encoding, at most.
-        let memory_bytes =
-            MAX_THREAD_COUNT * 2 * ReplicaSum::get_encoded_size(&holder.round.to_parameters());
-        Ok(Answer::from_job(memory_bytes, move || {
+        let (task, member_count) = (
+            holder.round.task(),
+            prefix.count as usize + count_members(&batches),
+        );
+        let sums_bytes = ReplicaSum::get_memory_size(&holder.round.to_parameters())
+            + task.layout().row_count() * ROW_BYTES;
+        let table_bytes =
+            DeviceTable::get_memory_size(member_count, task.parameters().max_clients as usize);
+        let accumulator = (self.accumulators).reserve_memory(
+            (task_id, round),
+            sums_bytes + table_bytes,
+            is_closed,
+        )?;
+        Ok(Answer::from_job(MAX_THREAD_COUNT * sums_bytes, move || {
             accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
         }))
     }
@@ -118,10 +111,17 @@ impl Replica {
         expected: MemberSet,
     ) -> Result<Reply, Refusal> {
         self.require_seed_round(task_id, round, ACCUMULATED_ROUND_COUNT)?;
-        let accumulator = self.accumulators.entry((task_id, round)).or_default();
-        let mut guard = accumulator.lock_sums();
-        guard.take_if(|sums| sums.to_set() == expected);
-        Ok(Reply::Progress(get_progress(guard.as_ref())))
+        if self.get_progress(task_id, round) == expected {
+            (self.accumulators).retain_rounds(|round_id| round_id != (task_id, round));
+        }
+        Ok(Reply::Progress(self.get_progress(task_id, round)))
+    }
+
+    fn get_progress(&self, task_id: TaskId, round: RoundNumber) -> MemberSet {
+        let accumulator = self.accumulators.get((task_id, round));
+        accumulator.map_or_else(MemberSet::default, |held| {
+            get_progress(held.lock_sums().as_ref())
+        })
     }
 }
 

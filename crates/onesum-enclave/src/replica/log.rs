@@ -10,11 +10,12 @@ use std::convert::Infallible;
 use onesum_log::{CertifiedState, Host, RecoveryBase, Response};
 use onesum_protocol::{
     Attestation, Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Genesis, Hashable,
-    LinkKind, Outcome, PublicKey, Release, RoundNumber, Signed, Task, TaskId,
+    LinkKind, Outcome, PublicKey, Release, RoundNumber, Signed, TaskId,
 };
 
-use super::entries::SharedAccumulator;
+use super::accumulators::AccumulatorCache;
 use super::release::{check_outcome, check_release};
+use super::tasks::TaskTable;
 use super::{RATCHET_SOURCE_CONTEXT, Replica};
 use crate::message::{Refusal, Reply};
 use crate::ratchet::Ratchet;
@@ -78,20 +79,6 @@ impl Replica {
         })
     }
 
-    /// Puts each task under the chain of the adopted state. A task that the chain lacks stays as it is.
-    pub(super) fn follow_chain(&mut self) {
-        let Some(verified) = self.log.state() else {
-            return;
-        };
-        for task in self.tasks.values_mut() {
-            if task.link_digest() != Some(verified.state().link_digest)
-                && let Ok(linked_task) = task.with_chain(verified.chain())
-            {
-                *task = linked_task;
-            }
-        }
-    }
-
     fn run_log_request(&mut self, request: &onesum_log::Request) -> Result<Reply, Refusal> {
         let previous = (self.log.state()).map(|held| (held.digest(), held.state().recovery_count));
         let host = LogHost {
@@ -119,11 +106,11 @@ impl Replica {
 
     /// Creates, steps or erases the ratchets, after the log has adopted another state.
     fn follow_state(&mut self, previous_recovery_count: Option<u32>) {
-        self.follow_chain();
         let earlier_state = self.state.earlier_state.take();
         let Some(verified) = self.log.state().filter(|_| self.log.is_member()) else {
             return self.leave_log();
         };
+        self.tasks.follow_state(verified);
         let state = verified.state();
         // A join needs an offer for a state of the same log. So this key signed the log's first link.
         let is_signer = previous_recovery_count != Some(state.recovery_count);
@@ -133,9 +120,17 @@ impl Replica {
         // Only a genesis with count 0 continues the round numbers of a state that may be reverted.
         let may_be_reverted = state.recovery_count == 0
             && earlier_state.is_some_and(|earlier| earlier.is_unconfirmed);
+        // A reverted state may have lost the watermarks of a task that it does not know yet.
+        let is_unconfirmed = (self
+            .state
+            .membership
+            .iter()
+            .flat_map(|held| held.tasks.values()))
+        .any(|record| record.unconfirmed_start.is_some());
+        let has_joined = self.state.membership.is_none() && !is_signer;
+        (self.state.ledger_marks).retain(|task_id, _| state.tasks.contains_key(task_id));
         let membership = self.state.membership.get_or_insert_with(|| Membership {
             is_admitted: is_signer,
-            needs_repair: !is_signer,
             tasks: BTreeMap::new(),
         });
         (membership.tasks).retain(|task_id, _| state.tasks.contains_key(task_id));
@@ -150,21 +145,24 @@ impl Replica {
                         secret,
                     },
                     watermarks: BTreeMap::new(),
-                    unconfirmed_start: (may_be_reverted || !membership.is_admitted)
+                    unconfirmed_start: (may_be_reverted
+                        || is_unconfirmed
+                        || !membership.is_admitted)
                         .then_some(self.boot_nonce),
+                    needs_repair: has_joined,
                 }
             });
             record.advance_to(task.next_round);
         }
         (self.accumulators)
-            .retain(|&(task_id, round), _| state.find_descriptor(task_id, round).is_some());
+            .retain_rounds(|(task_id, round)| state.find_descriptor(task_id, round).is_some());
     }
 
     /// Erases what belonged to a member. A replaced process takes a new key unless it has been a voter
     /// and its successor may be running: the two would then displace each other.
     fn leave_log(&mut self) {
         (self.state.membership, self.is_caught_up) = (None, false);
-        self.accumulators.clear();
+        self.accumulators = AccumulatorCache::default();
         let own_index = usize::from(self.config.replica_index);
         let has_successor = (self.log.state())
             .is_some_and(|held| matches!(held.state().ballot_keys.get(own_index), Some(Some(_))));
@@ -219,8 +217,8 @@ impl Replica {
             RecoveryBase::State { certified, .. } => return self.check_earlier_rounds(certified),
         };
         let anchor = &self.config.anchor;
-        let task = self.tasks.get(&TaskId(anchor.deployment_id));
-        (self.state.earlier_state.zip(task)).map_or(Ok(()), |(earlier_state, task)| {
+        let task = &self.tasks.first_task;
+        (self.state.earlier_state).map_or(Ok(()), |earlier_state| {
             let owner_keys = &anchor.authorities.owner_keys;
             earlier_state.check_genesis((task, owner_keys), genesis, last_outcome)
         })
@@ -240,8 +238,8 @@ impl Replica {
 
 /// Answers the log's questions during one request.
 struct LogHost<'a> {
-    tasks: &'a BTreeMap<TaskId, Task>,
-    accumulators: &'a BTreeMap<(TaskId, RoundNumber), SharedAccumulator>,
+    tasks: &'a TaskTable,
+    accumulators: &'a AccumulatorCache,
     permit: Option<Digest>,
     attestation: &'a Signed<Attestation>,
     /// Why a check failed. The log passes on only a message, and the caller needs the fields.
@@ -249,12 +247,6 @@ struct LogHost<'a> {
 }
 
 impl LogHost<'_> {
-    fn get_task(&self, descriptor: &Descriptor) -> Result<&Task, Refusal> {
-        (self.tasks.get(&descriptor.task_id()))
-            .filter(|task| task.spec_digest() == descriptor.spec_digest)
-            .ok_or(Refusal::UnknownSpec)
-    }
-
     fn record_refusal(&self, result: Result<(), Refusal>) -> Result<(), String> {
         result.map_err(|refusal| {
             let message = refusal.to_string();
@@ -273,13 +265,13 @@ impl Host for LogHost<'_> {
         let Some(release) = release else {
             return Ok(());
         };
-        let accumulator = (self.accumulators).get(&(descriptor.task_id(), descriptor.round));
-        let task = self.get_task(descriptor);
+        let accumulator = (self.accumulators).get((descriptor.task_id(), descriptor.round));
+        let task = self.tasks.get_task(descriptor);
         self.record_refusal(task.and_then(|task| check_release(task, accumulator, release)))
     }
 
     fn check_outcome(&self, outcome: &Outcome, release: Option<&Release>) -> Result<(), String> {
-        let task = self.get_task(&outcome.descriptor);
+        let task = self.tasks.get_task(&outcome.descriptor);
         self.record_refusal(task.and_then(|task| check_outcome(task, outcome, release)))
     }
 

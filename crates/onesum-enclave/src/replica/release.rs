@@ -3,18 +3,20 @@
 use onesum_protocol::{AbortReason, MemberSet, Outcome, Release, RoundNumber, Task, TaskId};
 
 use super::Replica;
-use super::entries::{Accumulator, SharedAccumulator, get_progress};
+use super::accumulators::{Accumulator, SharedAccumulator};
+use super::entries::get_progress;
 use crate::message::{Refusal, Reply};
 
 impl Replica {
     pub(super) fn describe_release(
-        &self,
+        &mut self,
         task_id: TaskId,
         number: RoundNumber,
         members: MemberSet,
     ) -> Result<Reply, Refusal> {
         let round = self.require_seed_round(task_id, number, 1)?.0;
-        let accumulator = self.accumulators.get(&(task_id, number));
+        self.accumulators.set_awaited((task_id, number), true);
+        let accumulator = self.accumulators.get((task_id, number));
         read_releasable(round.task(), accumulator, members, |sums| {
             Ok(Reply::Release {
                 release: sums.to_release(),
@@ -25,20 +27,22 @@ impl Replica {
 
     /// The only source of a sum of seeds.
     pub(super) fn release_key(
-        &self,
+        &mut self,
         task_id: TaskId,
         number: RoundNumber,
     ) -> Result<Reply, Refusal> {
         let round = self.require_seed_round(task_id, number, 1)?.0;
         let release =
             (self.log.authorize_release(task_id, number)).map_err(|_| Refusal::NoRelease)?;
-        let accumulator = self.accumulators.get(&(task_id, number));
-        read_releasable(round.task(), accumulator, release.members, |sums| {
+        let accumulator = self.accumulators.get((task_id, number));
+        let reply = read_releasable(round.task(), accumulator, release.members, |sums| {
             Ok(Reply::Key {
                 replica_sum: sums.export_key(release).ok_or(Refusal::ReleaseMismatch)?,
                 row_sums: sums.encode_row_sums(),
             })
-        })
+        })?;
+        self.accumulators.set_awaited((task_id, number), false);
+        Ok(reply)
     }
 }
 

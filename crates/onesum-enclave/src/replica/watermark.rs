@@ -1,13 +1,15 @@
-//! Durable compare-and-swap registers, one per unfinished round and one for the ledger. Aggregators
+//! Durable compare-and-swap registers, one per unfinished round and one for each task's ledger. Aggregators
 //! interpret their values.
 //!
 //! A swap counts toward a quorum of one epoch. A peer that has given its status to a new member is in
 //! that member's epoch, so it acknowledges no swap together with the process that was replaced.
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Signed};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Signed, TaskId};
 
 use super::Replica;
-use crate::message::{EpochId, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark};
+use crate::message::{
+    EpochId, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark,
+};
 
 impl Replica {
     pub(super) fn swap_watermark(
@@ -29,18 +31,32 @@ impl Replica {
 
     pub(super) fn swap_ledger_mark(
         &mut self,
+        task_id: TaskId,
         epoch: EpochId,
         expected: Option<&LedgerMark>,
         new: Signed<LedgerMark>,
     ) -> Result<Reply, Refusal> {
         let length = new.statement.content.len();
-        Refusal::check_count("bytes of content", length, MAX_LEDGER_MARK_BYTES)?;
+        Refusal::check_count("bytes of content", length, self.get_max_mark_size(task_id))?;
         self.require_voter(epoch)?;
-        let held = self.state.ledger_mark.as_ref();
-        if held.map(|held| &held.statement) == expected && held != Some(&new) {
-            (self.state.ledger_mark, self.is_changed) = (Some(new), true);
+        if !self.require_member()?.1.tasks.contains_key(&task_id) {
+            return Err(Refusal::UnknownTask);
         }
-        Ok(Reply::LedgerMark(self.state.ledger_mark.clone()))
+        let held = self.state.ledger_marks.get(&task_id);
+        if held.map(|held| &held.statement) == expected && held != Some(&new) {
+            self.state.ledger_marks.insert(task_id, new);
+            self.is_changed = true;
+        }
+        Ok(Reply::LedgerMark(
+            self.state.ledger_marks.get(&task_id).cloned(),
+        ))
+    }
+
+    pub(super) fn get_max_mark_size(&self, task_id: TaskId) -> usize {
+        match task_id == self.tasks.first_task.id() {
+            true => MAX_LEDGER_MARK_BYTES,
+            false => MAX_CREATED_MARK_BYTES,
+        }
     }
 
     fn require_voter(&self, epoch: EpochId) -> Result<(), Refusal> {

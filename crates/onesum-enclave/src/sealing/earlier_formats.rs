@@ -11,8 +11,10 @@ use onesum_protocol::{
 
 use crate::message::{LedgerMark, Watermark};
 use crate::ratchet::Ratchet;
-use crate::state::DurableState;
 use crate::{EarlierState, Secret};
+
+/// What an earlier state leaves: its progress, and the ledger mark of its one task.
+pub(super) type UpgradedState = (EarlierState, Option<Signed<LedgerMark>>);
 
 /// Format version 1.
 #[derive(BorshDeserialize)]
@@ -38,7 +40,7 @@ impl BorshDeserialize for VotesV1 {
 
 impl StateV1 {
     /// Release 0.1.0 could serve an outcome before any replica had adopted it, so a vote uses a round.
-    pub fn upgrade_state(self) -> DurableState {
+    pub fn upgrade_state(self) -> UpgradedState {
         let next_round = self.ratchet.round;
         let earlier_state = EarlierState {
             format_version: 1,
@@ -47,7 +49,7 @@ impl StateV1 {
             last_outcome_digest: self.last_outcome.map(|last| last.0.statement.digest()),
             is_unconfirmed: false,
         };
-        build_state(earlier_state, None)
+        (earlier_state, None)
     }
 }
 
@@ -61,8 +63,8 @@ pub(super) struct StateV2 {
 }
 
 impl StateV2 {
-    pub fn upgrade_state(self) -> DurableState {
-        build_state(self.progress.summarize(2, &self.ratchet), None)
+    pub fn upgrade_state(self) -> UpgradedState {
+        (self.progress.summarize(2, &self.ratchet), None)
     }
 }
 
@@ -98,7 +100,7 @@ pub(super) enum StateV4 {
 
 impl StateV4 {
     /// `first_round` is that of the state's epoch.
-    pub fn upgrade_state(self, format_version: u8, first_round: RoundNumber) -> DurableState {
+    pub fn upgrade_state(self, format_version: u8, first_round: RoundNumber) -> UpgradedState {
         let describe_unstarted = |previous_outcome: Option<Certificate<Outcome>>| EarlierState {
             format_version,
             next_round: first_round,
@@ -111,8 +113,8 @@ impl StateV4 {
                 previous_outcome,
                 ledger_mark,
                 ..
-            } => build_state(describe_unstarted(previous_outcome), ledger_mark),
-            Self::Lost => build_state(describe_unstarted(None), None),
+            } => (describe_unstarted(previous_outcome), ledger_mark),
+            Self::Lost => (describe_unstarted(None), None),
             Self::Active {
                 ratchet,
                 progress,
@@ -124,20 +126,9 @@ impl StateV4 {
                     is_unconfirmed: unconfirmed_start.is_some(),
                     ..progress.summarize(format_version, &ratchet)
                 };
-                build_state(earlier_state, ledger_mark)
+                (earlier_state, ledger_mark)
             }
         }
-    }
-}
-
-fn build_state(
-    earlier_state: EarlierState,
-    ledger_mark: Option<Signed<LedgerMark>>,
-) -> DurableState {
-    DurableState {
-        membership: None,
-        ledger_mark,
-        earlier_state: Some(earlier_state),
     }
 }
 

@@ -5,10 +5,10 @@ mod earlier_formats;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use onesum_protocol::{DecodeError, Digest, Document, RoundNumber, Task, legacy, v1};
+use onesum_protocol::{DecodeError, Digest, Document, RoundNumber, Task, TaskId, legacy, v1};
 use zeroize::Zeroizing;
 
-use self::earlier_formats::{StateV1, StateV2, StateV3, StateV4};
+use self::earlier_formats::{StateV1, StateV2, StateV3, StateV4, UpgradedState};
 use crate::Secret;
 use crate::host::encode_exactly;
 use crate::state::DurableState;
@@ -17,7 +17,7 @@ const SEALING_KEY_CONTEXT: &str = "onesum v3 sealing key";
 const EARLIER_SEALING_KEY_CONTEXT: &str = "onesum v1 sealing key";
 
 /// The format version that is written.
-const CURRENT_VERSION: u8 = 5;
+const CURRENT_VERSION: u8 = 6;
 
 /// Seals one replica's state.
 ///
@@ -96,7 +96,7 @@ impl Sealer {
             })) => version,
             Err(error) => return Err(error),
         };
-        let state = match version {
+        let (earlier_state, ledger_mark) = match version {
             1 => decrypt_state::<1, StateV1>(&self.earlier_cipher, bytes)?.upgrade_state(),
             2 => {
                 let (binding, state) =
@@ -110,6 +110,15 @@ impl Sealer {
             }
             _ => self.upgrade_epoch_state(version, decrypt_state::<4, _>(&self.cipher, bytes)?)?,
         };
+        let task_id = TaskId(self.binding.task_digest);
+        let state = DurableState {
+            membership: None,
+            ledger_marks: ledger_mark
+                .map(|mark| (task_id, mark))
+                .into_iter()
+                .collect(),
+            earlier_state: Some(earlier_state),
+        };
         Ok(UnsealedState {
             state,
             log_record: None,
@@ -120,7 +129,7 @@ impl Sealer {
         &self,
         format_version: u8,
         (binding, legacy::Chain(epochs), state): (TaskBinding, legacy::Chain, StateV4),
-    ) -> Result<DurableState, UnsealError> {
+    ) -> Result<UpgradedState, UnsealError> {
         self.check_binding(binding)?;
         let first_round = (epochs.find_first_round()).unwrap_or(binding.first_round);
         Ok(state.upgrade_state(format_version, first_round))

@@ -93,7 +93,7 @@ impl Deployment {
         EpochId::from_state(self.state().state())
     }
 
-    /// The id of the trust file's task.
+    /// The id of the fixture's task.
     pub fn task_id(&self) -> TaskId {
         self.fixture.trust.task.id()
     }
@@ -203,20 +203,42 @@ impl Deployment {
 
     /// Builds the command that ends the next round with `outcome`. Its release must be decided.
     pub fn build_outcome_command(&self, outcome: Outcome) -> Command {
-        let request = Request::Log(onesum_log::Request::GetSeedShare {
+        let request = onesum_log::Request::GetSeedShare {
             task_id: self.task_id(),
             round: outcome.round(),
+        };
+        Command::Outcome {
+            outcome: Box::new(outcome),
+            seed_shares: self.collect_shares(request),
+        }
+    }
+
+    /// Authorizes the fixture's delegate, and creates a task with the fixture's parameters. Returns the
+    /// fixture of that task, which can replace [`Self::fixture`].
+    pub fn create_task(&mut self, name: &str) -> Fixture {
+        self.decide_command(Command::SetPolicy(self.fixture.sign_delegation().into()));
+        let created_task_count = self.state().state().created_task_count;
+        let request = Box::new(self.fixture.sign_creation(created_task_count, name, |_| {}));
+        self.decide_command(Command::ChangeTask {
+            seed_shares: self
+                .collect_shares(onesum_log::Request::GetCreationShare(request.clone())),
+            request,
         });
-        let seed_shares = (self.replicas.iter())
+        let state = self.state().state();
+        let plan = (state.find_task(name)).and_then(|task_id| state.tasks[&task_id].plan.as_ref());
+        self.fixture
+            .for_task(&plan.expect("the task was created").definition)
+    }
+
+    fn collect_shares(&self, request: onesum_log::Request) -> Vec<Vote> {
+        let request = Request::Log(request);
+        (self.replicas.iter())
             .filter_map(|replica| match replica.clone().handle_request(&request) {
                 Reply::Log(Response(Ok(onesum_log::Reply::Vote(vote)))) => Some(vote),
                 _ => None,
             })
-            .take(self.state().replica_set().quorum_size());
-        Command::Outcome {
-            outcome: Box::new(outcome),
-            seed_shares: seed_shares.collect(),
-        }
+            .take(self.state().replica_set().quorum_size())
+            .collect()
     }
 
     /// Ends the next round without members.

@@ -61,7 +61,7 @@ impl Platform for MemoryPlatform {
 
     fn attest_key(&mut self, ballot_key: PublicKey) -> io::Result<Signed<Attestation>> {
         let attestation = Attestation {
-            deployment_id: self.trust.task.id().0,
+            deployment_id: self.trust.task.deployment_id(),
             replica_index: self.replica_index,
             measurement: self.trust.measurements[0],
             memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
@@ -145,7 +145,7 @@ impl TestReplica {
 
     /// Sends `request` through its encoding.
     pub fn handle_request(&mut self, request: &Request) -> Reply {
-        let call = request.encode_call(self.platform().trust.task.id().0);
+        let call = request.encode_call(self.platform().trust.task.deployment_id());
         Reply::from_bytes(&self.0.handle_frame(&call)).expect("the reply decodes")
     }
 

@@ -68,7 +68,7 @@ fn swap_needs_the_held_value_and_a_described_round() {
     deployment.abort_round();
     let status = deployment.replicas[0].restart().get_status();
     assert_eq!(status.tasks[&FOUR.task_id()].watermarks, []);
-    assert_eq!(status.ledger_mark, Some(longest));
+    assert_eq!(status.ledger_marks.values().next().cloned(), Some(longest));
 }
 
 /// Replicas 1 and 2 gave the new member their statuses, so it would never learn of this watermark.
@@ -182,7 +182,14 @@ fn joined_or_reverted_replica_takes_the_highest_values_and_any_other_keeps_its_o
         let watermark = &status.tasks[&FOUR.task_id()].watermarks[0];
         (
             watermark.statement.members.count,
-            status.ledger_mark.unwrap().statement.sequence,
+            status
+                .ledger_marks
+                .values()
+                .next()
+                .cloned()
+                .unwrap()
+                .statement
+                .sequence,
         )
     };
     let (own, peers) = (&deployment.replicas[0], &deployment.replicas[1..3]);
@@ -262,7 +269,7 @@ fn joined_replica_needs_repair_until_its_own_key_is_confirmed() {
     let mut deployment = FOUR.clone();
     let replaced = deployment.join_replica(deployment.replicas[0].start_replacement(1));
     let joined = &mut deployment.replicas[0];
-    assert!(!replaced.get_status().needs_repair && get_task(joined).unconfirmed_start.is_some());
+    assert!(!replaced.get_status().needs_repair() && get_task(joined).unconfirmed_start.is_some());
     let get_key = |replica: &TestReplica| {
         replica
             .fetch_status(Digest::default())
@@ -271,8 +278,11 @@ fn joined_replica_needs_repair_until_its_own_key_is_confirmed() {
             .ballot_key
     };
     for (ballot_key, needs_repair) in [(get_key(&replaced), true), (get_key(joined), false)] {
-        joined.handle_request(&Request::ConfirmRepair { ballot_key });
-        assert_eq!(joined.restart().get_status().needs_repair, needs_repair);
+        joined.handle_request(&Request::ConfirmRepair {
+            task_id: FOUR.task_id(),
+            ballot_key,
+        });
+        assert_eq!(joined.restart().get_status().needs_repair(), needs_repair);
     }
 }
 

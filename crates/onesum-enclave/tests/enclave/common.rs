@@ -136,6 +136,7 @@ pub fn build_append(
     batches: &[CertifiedBatch],
 ) -> Request {
     Request::AppendEntries {
+        is_closed: false,
         task_id: round.task().id(),
         round: round.number(),
         prefix,
@@ -305,6 +306,7 @@ pub fn build_mark_swap(
     new: &Signed<LedgerMark>,
 ) -> Request {
     Request::SwapLedgerMark {
+        task_id: FOUR.task_id(),
         epoch,
         expected: expected.map(|signed| signed.statement.clone()),
         new: new.clone(),

@@ -94,6 +94,7 @@ fn fullest_requests_and_the_key_fit_their_bounds_in_every_layout() {
         for request in [
             build_sign_request(&round, vec![upload; count_max_uploads(task)], true),
             Request::AppendEntries {
+                is_closed: false,
                 task_id: task.id(),
                 round: ROUND,
                 prefix: Default::default(),
@@ -275,6 +276,7 @@ fn list_calls() -> Vec<Call> {
             unconfirmed_start: status.boot_nonce,
         },
         Request::ConfirmRepair {
+            task_id,
             ballot_key: status.attestation.statement.ballot_key,
         },
     ];
@@ -342,8 +344,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 7: 36a6a587",
-            "enclave reply 7: 2cd2063d",
+            "enclave call 8: eeb484eb",
+            "enclave reply 8: 1bb5c26a",
             "host frame 4: 7f39ae47",
             "enclave frame 3: de2b4047"
         ]

@@ -134,7 +134,10 @@ fn recovery_replaces_the_ratchets_and_keeps_only_the_ledger_mark() {
             (next_round, 0, None)
         );
         assert_eq!(
-            (status.needs_repair, status.ledger_mark),
+            (
+                status.needs_repair(),
+                status.ledger_marks.values().next().cloned()
+            ),
             (false, Some(mark.clone()))
         );
         let refusal = expect_refusal(replica, &build_key_request(&FOUR, ROUND));

@@ -1,5 +1,10 @@
 //! The replica's rules around the decision log, against an aggregator that sends anything.
 
+#![allow(
+    clippy::single_range_in_vec_init,
+    reason = "each range is one list of devices"
+)]
+
 mod batches;
 mod catch_up;
 mod common;
@@ -10,3 +15,4 @@ mod model;
 mod releases;
 mod repairs;
 mod sealing;
+mod tasks;

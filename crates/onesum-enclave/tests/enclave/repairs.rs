@@ -238,6 +238,7 @@ fn build_single_append(round: &Round, batch: &CertifiedBatch, member: &MemberVie
     let mut view = batch.to_view(0);
     view.members = vec![member.clone()];
     Request::AppendEntries {
+        is_closed: false,
         task_id: round.task().id(),
         round: round.number(),
         prefix: MemberSet::default(),

@@ -177,7 +177,10 @@ fn genesis_erases_the_shared_ratchet_and_keeps_the_ledger_mark() {
     deployment.begin_log(base, 0);
     let status = deployment.replicas[0].restart().get_status();
     assert_eq!(
-        (status.has_earlier_state, status.ledger_mark),
+        (
+            status.has_earlier_state,
+            status.ledger_marks.values().next().cloned()
+        ),
         (false, Some(sign_mark(1, 1)))
     );
     assert!(!holds_secret(&deployment.replicas[0], &[7; 32]));
@@ -286,15 +289,12 @@ pub fn read_ballot_key(replica: &TestReplica) -> SigningKey {
     SigningKey::from_seed(read_plaintext(replica).last_chunk().unwrap())
 }
 
-/// Returns the link of a member's first task, which follows the binding, three flags, the number of
+/// Returns the link of a member's first task, which follows the binding, two flags, the number of
 /// tasks, the task's id and its next round.
 pub fn read_ratchet_link(replica: &TestReplica) -> [u8; 32] {
-    type Prefix = (
-        [u8; 40],
-        Option<(bool, bool, u32, Digest, RoundNumber, [u8; 32])>,
-    );
+    type Prefix = ([u8; 40], Option<(bool, u32, Digest, RoundNumber, [u8; 32])>);
     let (_, membership) = Prefix::deserialize(&mut &read_plaintext(replica)[..]).unwrap();
-    membership.unwrap().5
+    membership.unwrap().4
 }
 
 pub fn holds_secret(replica: &TestReplica, secret: &[u8; 32]) -> bool {

@@ -10,13 +10,14 @@ use onesum_crypto::testing::{build_seed_header, start_attempt};
 use onesum_crypto::{CommitmentTable, CommittedUpdate, RowSums};
 use onesum_enclave::WORKER_COUNT;
 use onesum_enclave::message::{
-    CALL_PATH, MAX_APPEND_COUNT, Reply, Request, count_max_batches, count_max_uploads,
+    CALL_PATH, MAX_APPEND_COUNT, Refusal, Reply, Request, count_max_batches, count_max_uploads,
 };
 use onesum_protocol::testing::{Fixture, derive_seed, write_upload};
 use onesum_protocol::{
     CertifiedBatch, Digest, Entry, MAX_BATCH_SIZE, MIN_MEMBER_COUNT, Member, MemberSet, Round,
-    UploadPrefix, UploadView,
+    RoundNumber, UploadPrefix, UploadView,
 };
+use onesum_quorum::Quorum;
 use onesum_quorum::testing::MemoryBatches;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
@@ -26,10 +27,14 @@ use url::Url;
 
 use super::{Cluster, send_call};
 
+/// The target, which leaves a fifth of the cap unused.
+pub const MAX_PEAK_BYTES: u64 = 52_000_000;
+
 /// Requests for replica 0.
 pub struct Load {
     url: Url,
     client: Client,
+    quorum: Quorum,
     /// The members of the first round.
     source: Arc<MemoryBatches>,
     /// The released round, and the one after it.
@@ -42,14 +47,29 @@ pub struct Load {
 
 impl Load {
     pub async fn prepare(cluster: &Cluster) -> Self {
-        let rounds = [cluster.fetch_round(1).await, cluster.fetch_round(2).await];
-        let (fixture, layout) = (&cluster.fixture, rounds[0].task().layout());
+        Self::prepare_task(cluster, &cluster.connect(), &cluster.fixture, usize::MAX).await
+    }
+
+    /// Prepares the load of the task of `fixture`. No list of uploads or members exceeds `max_count`.
+    pub async fn prepare_task(
+        cluster: &Cluster,
+        quorum: &Quorum,
+        fixture: &Fixture,
+        max_count: usize,
+    ) -> Self {
+        let quorum = quorum.with_trust(fixture.trust.clone());
+        let fetch_round = async |number| {
+            let announcement = quorum.fetch_announcement(RoundNumber(number)).await;
+            announcement.unwrap().verify(&fixture.trust).unwrap()
+        };
+        let rounds = [fetch_round(1).await, fetch_round(2).await];
+        let layout = rounds[0].task().layout();
         let table = CommitmentTable::get_shared(layout);
         let (values, scalars) = (vec![0; layout.dimension()], vec![0; layout.scalar_count()]);
         let update = CommittedUpdate::new(&table, &values, &scalars, &[0; 32]).unwrap();
 
         let source = Arc::new(MemoryBatches::default());
-        let devices = 0..u64::from(MIN_MEMBER_COUNT);
+        let devices = 0..u64::from(MIN_MEMBER_COUNT).min(max_count as u64);
         for batch in certify_seeds(fixture, &rounds[0], &update, devices, MAX_BATCH_SIZE) {
             source.push_batch(rounds[0].number(), batch.into());
         }
@@ -65,15 +85,17 @@ impl Load {
                 .unwrap()
                 .to_view(0)
         };
-        let upload_count = count_max_uploads(round.task()) as u64;
+        let upload_count = count_max_uploads(round.task()).min(max_count) as u64;
         let certify_batches = |batch_size| {
             let member_count = MAX_APPEND_COUNT
+                .min(max_count)
                 .min(batch_size * count_max_batches(RowSums::get_encoded_size(layout)));
             certify_seeds(fixture, round, &update, 0..member_count as u64, batch_size)
         };
         Self {
             url: cluster.list_urls()[0].join(CALL_PATH).unwrap(),
             source,
+            quorum,
             client: build_client(Some(&cluster.client_tls)).unwrap(),
             uploads: (0..upload_count)
                 .into_par_iter()
@@ -85,8 +107,8 @@ impl Load {
     }
 
     /// Decides the release of the first round, and feeds that to replica 0.
-    pub async fn release_first_round(&self, cluster: &Cluster) {
-        let (round, quorum) = (&self.rounds[0], cluster.connect());
+    pub async fn release_first_round(&self) {
+        let (round, quorum) = (&self.rounds[0], &self.quorum);
         let members = self.source.get_members(round.number());
         let key_call = encode_request(round, build_key_request(round));
         let has_released = async || {
@@ -112,7 +134,7 @@ impl Load {
         };
         let feed = async |batches: &Vec<CertifiedBatch>| {
             for _ in 0..repeat_count {
-                self.feed_batches(batches).await;
+                assert!(self.feed_batches(batches).await);
             }
         };
         let key_call = encode_request(&self.rounds[0], build_key_request(&self.rounds[0]));
@@ -147,14 +169,17 @@ impl Load {
     }
 
     /// Replaces the members of the second round with `batches`, unless another caller does so first.
-    pub async fn feed_batches(&self, batches: &[CertifiedBatch]) {
+    /// Returns false if other tasks use all memory for accumulators.
+    pub async fn feed_batches(&self, batches: &[CertifiedBatch]) -> bool {
         let (round, task_id) = (&self.rounds[1], self.rounds[1].task().id());
         let send_request =
             async |request| match self.send_call(&encode_request(round, request)).await {
                 Reply::Progress(progress) => progress,
+                Reply::Refused(Refusal::AccumulatorsFull) => MemberSet::default(),
                 reply => panic!("expected the progress, got {reply:?}"),
             };
         let build_append = |batches: &[CertifiedBatch]| Request::AppendEntries {
+            is_closed: false,
             task_id,
             round: round.number(),
             prefix: MemberSet::default(),
@@ -167,7 +192,7 @@ impl Load {
             expected,
         })
         .await;
-        assert!(send_request(build_append(batches)).await.count > 0);
+        send_request(build_append(batches)).await.count > 0
     }
 
     async fn send_call(&self, call: &Bytes) -> Reply {
@@ -176,7 +201,7 @@ impl Load {
 }
 
 fn encode_request(round: &Round, request: Request) -> Bytes {
-    request.encode_call(round.task().id().0).into()
+    request.encode_call(round.task().deployment_id()).into()
 }
 
 fn build_key_request(round: &Round) -> Request {

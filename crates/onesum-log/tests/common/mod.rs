@@ -519,6 +519,102 @@ pub fn build_roster_change(state: &VerifiedState, roster: Roster, offers: Vec<Of
     }))
 }
 
+pub fn derive_delegate_key(delegate_id: u8) -> SigningKey {
+    SigningKey::from_seed(&derive_seed("delegate", [delegate_id, 0]))
+}
+
+/// Returns a delegate for three tasks within the limits of [`build_spec`], whose names start with `a.`.
+pub fn build_delegate() -> Delegate {
+    let spec = build_spec("a.");
+    Delegate {
+        key: derive_delegate_key(0).public_key(),
+        name_prefix: spec.name,
+        max_task_count: 3,
+        max_dimension: spec.dimension,
+        max_clients: spec.max_clients,
+        max_selection_ppm: spec.selection_ppm,
+        min_member_count: spec.min_member_count,
+    }
+}
+
+pub fn build_spec(name: &str) -> TaskSpec {
+    TaskSpec {
+        selection_ppm: 500_000,
+        ..TaskSpec::from_parameters(name, TRUST.task.parameters())
+    }
+}
+
+/// Builds the command that authorizes [`build_delegate`].
+pub fn build_delegation(state: &VerifiedState) -> Command {
+    build_custom_delegation(state, vec![build_delegate()])
+}
+
+pub fn build_custom_delegation(state: &VerifiedState, delegates: Vec<Delegate>) -> Command {
+    let policy = Policy {
+        delegates,
+        ..state.to_trust(&TRUST).unwrap().draft_policy()
+    };
+    let owner_votes = [0, 2]
+        .map(|owner_id| Vote::sign(&policy, owner_id, &derive_owner_key(owner_id)))
+        .into();
+    Command::SetPolicy(Box::new(SignedPolicy {
+        policy,
+        owner_votes,
+    }))
+}
+
+/// Signs `request` as delegate 0, without seed shares.
+pub fn build_task_change(request: TaskRequest) -> Command {
+    Command::ChangeTask {
+        request: Signed::sign(request, &derive_delegate_key(0)).into(),
+        seed_shares: Vec::new(),
+    }
+}
+
+pub fn build_creation_request(state: &VerifiedState, spec: TaskSpec) -> TaskRequest {
+    TaskRequest::Create {
+        deployment_id: TRUST.task.id().0,
+        created_task_count: state.state().created_task_count,
+        spec,
+    }
+}
+
+/// Builds the creation of a task by delegate 0. It has seed shares if it is valid.
+pub fn build_creation(state: &VerifiedState, spec: TaskSpec) -> Command {
+    let request = Signed::sign(build_creation_request(state, spec), &derive_delegate_key(0));
+    let share = state.state().to_creation_share(&request);
+    Command::ChangeTask {
+        seed_shares: share.map_or(Vec::new(), |share| forge_member_votes(state, &share)),
+        request: request.into(),
+    }
+}
+
+/// Builds the command that decides not to release the next round of `task_id`, or else its outcome.
+pub fn build_next_abort_command(state: &VerifiedState, task_id: TaskId) -> Command {
+    let task = &state.state().tasks[&task_id];
+    let round = task.next_round;
+    if task.release.is_none() {
+        return Command::Release {
+            task_id,
+            round,
+            release: None,
+        };
+    }
+    let outcome = Outcome {
+        descriptor: task.descriptors[0],
+        previous_digest: task.last_outcome_digest,
+        verdict: Verdict::Aborted {
+            reason: AbortReason::StorageLost,
+            released: None,
+        },
+        ..describe_outcome(state, 0, 0)
+    };
+    Command::Outcome {
+        outcome: outcome.into(),
+        seed_shares: forge_member_votes(state, &SeedShare { task_id, round }),
+    }
+}
+
 /// Signs `statement` with the ballot keys of the first quorum of the members of `state`.
 pub fn forge_member_votes(state: &VerifiedState, statement: &impl Hashable) -> Vec<Vote> {
     (state.state().ballot_keys.iter().zip(0..))

@@ -107,6 +107,180 @@ fn every_outcome_verifies_after_a_replacement_a_growth_and_a_recovery() {
     );
 }
 
+impl History {
+    /// Creates a task, and returns its definition.
+    fn create_task(&mut self) -> TaskDefinition {
+        self.decide_command(build_delegation(&self.state));
+        self.decide_command(build_creation(&self.state, build_spec("a.first")));
+        let task = &self.state.state().tasks[&self.state.state().find_task("a.first").unwrap()];
+        task.plan.clone().unwrap().definition
+    }
+
+    fn decide_command(&mut self, command: Command) {
+        self.state = self.cluster.decide(&self.state, command);
+    }
+
+    fn abort_created_round(&mut self, task_id: TaskId) -> Certificate<Outcome> {
+        for _ in 0..2 {
+            self.decide_command(build_next_abort_command(&self.state, task_id));
+        }
+        self.state.certified().outcomes[&task_id].clone()
+    }
+
+    /// Returns the created task as a device has it, from its first trust file and the chain.
+    fn derive_task(&self, definition: &TaskDefinition) -> Task {
+        let chain = self.state.to_trust(&TRUST).unwrap().task.to_chain();
+        TRUST
+            .with_epochs(&chain)
+            .unwrap()
+            .for_task(definition)
+            .unwrap()
+            .task
+    }
+}
+
+/// Certifies `outcome` for another round, under `link`.
+fn move_outcome(
+    outcome: &Certificate<Outcome>,
+    round: u64,
+    link: &Link,
+    generations: &[u8],
+) -> Certificate<Outcome> {
+    let (mut statement, link_digest) = (outcome.statement, link.digest());
+    statement.descriptor.round = RoundNumber(round);
+    Certificate {
+        votes: sign_as_replicas(&Linked::new(link_digest, &statement), generations),
+        statement,
+        link_digest,
+    }
+}
+
+#[test]
+fn outcomes_of_a_created_task_verify_across_links_before_and_after_its_creation() {
+    for has_earlier_recovery in [false, true] {
+        let mut history = History::start();
+        history.change_roster(&[0, 1, 0, 0]);
+        if has_earlier_recovery {
+            history.recover_log(1);
+            history.cluster.adopt_state(&history.state);
+        }
+        let definition = history.create_task();
+        let (task_id, early_task) = (definition.compute_id(), history.derive_task(&definition));
+        let mut certificates = vec![history.abort_created_round(task_id)];
+        history.change_roster(&[0, 1, 0, 0, 0, 0]);
+        certificates.push(history.abort_created_round(task_id));
+        history.recover_log(2);
+        certificates.push(history.abort_created_round(task_id));
+
+        let task = history.derive_task(&definition);
+        assert_eq!(
+            early_task.with_chain(history.state.chain()).as_ref(),
+            Ok(&task)
+        );
+        let first_round = get_round_range(has_earlier_recovery.into()).start().0;
+        let expected_rounds = [first_round, first_round + 1, get_round_range(2).start().0];
+        let mut previous = None;
+        for (certificate, round) in certificates.into_iter().zip(expected_rounds) {
+            assert_eq!(
+                certificate.verify(&verify_links(history.links()).unwrap().task),
+                Err(CertificateError::WrongTask)
+            );
+            let verified = VerifiedOutcome::new(certificate, &task, RoundNumber(round)).unwrap();
+            verified.verify_chain(previous.as_ref()).unwrap();
+            previous = Some(verified);
+        }
+    }
+}
+
+#[test]
+fn no_roster_before_the_creation_or_after_the_deletion_of_a_task_certifies_its_rounds() {
+    let mut history = History::start();
+    history.change_roster(&[0, 1, 0, 0]);
+    let definition = history.create_task();
+    let task_id = definition.compute_id();
+    let outcome = history.abort_created_round(task_id);
+    history.decide_command(build_task_change(TaskRequest::Retire {
+        task_id,
+        version: 1,
+    }));
+    while !history.state.state().tasks[&task_id].has_ended() {
+        history.abort_created_round(task_id);
+    }
+    history.change_roster(&[0, 1, 1, 0]);
+    history.decide_command(Command::DeleteTask(task_id));
+    history.change_roster(&[0, 1, 1, 1]);
+    history.change_roster(&[1, 1, 1, 1]);
+
+    // A hostile roster gives the deleted task a boundary again.
+    let mut links = history.links().to_vec();
+    let last = links.last_mut().unwrap();
+    last.link.boundaries.push(Boundary {
+        task_id,
+        first_round: RoundNumber::FIRST,
+        gap_start: RoundNumber::FIRST,
+        last_outcome_digest: Digest::default(),
+    });
+    last.link
+        .boundaries
+        .sort_by_key(|boundary| boundary.task_id);
+    last.replica_votes = sign_as_replicas(&last.link, &[0, 1, 1]);
+    let task = verify_links(&links)
+        .unwrap()
+        .for_task(&definition)
+        .unwrap()
+        .task;
+    let verify = |round, link_index: usize, generations: [u8; 3]| {
+        let forged = move_outcome(&outcome, round, &links[link_index].link, &generations);
+        forged.verify(&task).map(|_| ())
+    };
+    assert_eq!(verify(1, 1, [0, 1, 0]), Ok(()));
+    for (round, link_index, generations) in [
+        (1, 0, [0, 0, 0]),
+        (10, 1, [0, 1, 0]),
+        (9, 2, [0, 1, 1]),
+        (1, 3, [0, 1, 1]),
+        (10, 3, [0, 1, 1]),
+        (1, 4, [1, 1, 1]),
+    ] {
+        let result = verify(round, link_index, generations);
+        assert_eq!(
+            result,
+            Err(CertificateError::WrongLink),
+            "round {round}, link {link_index}"
+        );
+    }
+}
+
+#[test]
+fn a_server_cannot_alter_the_definition_of_a_created_task() {
+    let mut history = History::start();
+    let definition = history.create_task();
+    let certificate = history.abort_created_round(definition.compute_id());
+    let trust = verify_links(history.links()).unwrap();
+    let alterations: [fn(&mut TaskDefinition); 6] = [
+        |definition| definition.spec.selection_ppm -= 1,
+        |definition| (definition.spec.version, definition.spec.dimension) = (2, 7),
+        |definition| {
+            definition
+                .spec
+                .trainer_keys
+                .push(derive_owner_key(0).public_key())
+        },
+        |definition| definition.first_spec_digest = Digest([1; 32]),
+        |definition| definition.created_task_count += 1,
+        |definition| definition.link_digest = Digest([1; 32]),
+    ];
+    let is_accepted = |definition: &TaskDefinition| {
+        (trust.for_task(definition)).is_ok_and(|trust| certificate.verify(&trust.task).is_ok())
+    };
+    assert!(is_accepted(&definition));
+    for (alteration_index, alter) in alterations.into_iter().enumerate() {
+        let mut altered = definition.clone();
+        alter(&mut altered);
+        assert!(!is_accepted(&altered), "alteration {alteration_index}");
+    }
+}
+
 #[test]
 fn a_paused_task_spans_two_roster_changes() {
     let mut history = History::start();

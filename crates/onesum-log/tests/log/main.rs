@@ -11,4 +11,5 @@ mod proposer;
 mod record;
 mod recovery;
 mod rosters;
+mod tasks;
 mod voting;

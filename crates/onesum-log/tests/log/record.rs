@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "b6a023b9f7d69cb0463a04e7aa461575d1e0b569a07fae21b366333548463e6f"
+        "695da3eef134aa16c9bea16d3d25cfe1828f989e991d083f9d091e7a411c27a7"
     );
 }
 

@@ -38,6 +38,8 @@ pub enum Message {
 pub struct Executor {
     /// What every host permits.
     pub permitted_roster: Option<Roster>,
+    /// The commands that create, reshape, retire and delete tasks.
+    pub task_commands: Vec<Command>,
     pub processes: Vec<Process>,
     pub states: Vec<VerifiedState>,
     pub commands: Vec<Command>,
@@ -173,7 +175,7 @@ impl Executor {
         next
     }
 
-    /// Lists those of two releases and two outcomes of task 0 that apply to `state`.
+    /// Lists those of two releases and two outcomes of task 0, and of `task_commands`, that apply to `state`.
     pub fn list_round_commands(&mut self, state: StateId) -> Vec<CommandId> {
         if !self.round_commands.contains_key(&state) {
             let held = self.get_state(state).clone();
@@ -184,6 +186,7 @@ impl Executor {
             });
             let releases = [0, 1].map(|set_id| build_release(&held, 0, set_id));
             let ids = (releases.into_iter().chain(outcomes))
+                .chain(self.task_commands.clone())
                 .filter_map(|command| self.insert_command(state, command))
                 .collect();
             self.round_commands.insert(state, ids);

@@ -36,6 +36,7 @@ fn build_hostile_scenario(faults: &[Fault], ballot_count: u8, index_count: u64) 
         limits_disk_losses: false,
         max_recovery_attempts: 0,
         roster_plan: None,
+        has_created_tasks: false,
         has_single_acks: false,
         ballot_count,
         index_count,
@@ -132,6 +133,31 @@ fn design_two_recoveries_with_one_count() {
 #[ignore = "larger bounds"]
 fn design_recovery_beside_a_running_original() {
     assert_correct(build_recovery_scenario(&[CopyDisk(1)]));
+}
+
+#[test]
+fn design_task_commands_compete_in_two_ballots() {
+    assert_correct(Scenario {
+        has_created_tasks: true,
+        ..build_hostile_scenario(&[], 2, 1)
+    });
+}
+
+#[test]
+fn design_task_commands_follow_each_other() {
+    assert_correct(Scenario {
+        has_created_tasks: true,
+        ..build_hostile_scenario(&[], 1, 2)
+    });
+}
+
+#[test]
+#[ignore = "larger bounds"]
+fn design_task_commands_with_a_lost_disk() {
+    assert_correct(Scenario {
+        has_created_tasks: true,
+        ..build_hostile_scenario(&[LoseDisk(1)], 1, 2)
+    });
 }
 
 #[test]

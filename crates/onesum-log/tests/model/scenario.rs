@@ -55,11 +55,13 @@ pub struct Scenario {
     /// the administrators permit each of them.
     pub max_recovery_attempts: u8,
     pub roster_plan: Option<RosterPlan>,
+    /// Whether the log starts with a delegate's active task and its ended one, whose commands compete too.
+    pub has_created_tasks: bool,
     /// Whether each acknowledgement and adoption is a step. Otherwise a quorum acts in one step.
     pub has_single_acks: bool,
     /// The aggregator uses the ballots below this bound.
     pub ballot_count: u8,
-    /// The aggregator proposes at the log indexes below this bound.
+    /// The aggregator proposes at this many log indexes.
     pub index_count: u64,
     pub weakening: Option<Weakening>,
 }

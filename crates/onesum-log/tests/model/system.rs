@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use onesum_log::VerifiedState;
-use onesum_protocol::{Hashable, Roster};
+use onesum_log::{Command, VerifiedState};
+use onesum_protocol::{Hashable, Roster, TaskRequest, TaskSpec};
 use stateright::{Model, Property};
 
 use crate::common::*;
@@ -69,9 +69,13 @@ pub struct LogModel {
 }
 
 impl LogModel {
-    pub fn new(scenario: Scenario) -> Self {
-        let (cluster, genesis) = Cluster::start(scenario.replica_count);
+    pub fn new(mut scenario: Scenario) -> Self {
+        let (mut cluster, mut genesis) = Cluster::start(scenario.replica_count);
         let mut executor = Executor::default();
+        if scenario.has_created_tasks {
+            (genesis, executor.task_commands) = create_tasks(&mut cluster, &genesis);
+            scenario.index_count += genesis.state().log_index;
+        }
         let mut system = System::default();
         system.states.insert(executor.insert_state(genesis));
         for process in cluster.processes.into_iter().flatten() {
@@ -225,6 +229,37 @@ impl LogModel {
             .filter_map(|&state| get_entry(executor.get_state(state))))
         .all(|(key, value)| *values.entry(key).or_insert_with(|| value.clone()) == value)
     }
+}
+
+/// Returns a state with an active and an ended task, and one command of each kind that applies to it.
+fn create_tasks(cluster: &mut Cluster, genesis: &VerifiedState) -> (VerifiedState, Vec<Command>) {
+    let mut state = cluster.decide(genesis, build_delegation(genesis));
+    let [task_id, ended_id] = ["a.active", "a.ended"].map(|name| {
+        state = cluster.decide(&state, build_creation(&state, build_spec(name)));
+        state.state().find_task(name).unwrap()
+    });
+    let build_retirement = |task_id| {
+        build_task_change(TaskRequest::Retire {
+            task_id,
+            version: 1,
+        })
+    };
+    state = cluster.decide(&state, build_retirement(ended_id));
+    while !state.state().tasks[&ended_id].has_ended() {
+        state = cluster.decide(&state, build_next_abort_command(&state, ended_id));
+    }
+    cluster.adopt_state(&state);
+    let spec = TaskSpec {
+        version: 2,
+        ..build_spec("a.active")
+    };
+    let commands = vec![
+        build_creation(&state, build_spec("a.new")),
+        build_task_change(TaskRequest::Reshape { task_id, spec }),
+        build_retirement(task_id),
+        Command::DeleteTask(ended_id),
+    ];
+    (state, commands)
 }
 
 fn start_empty(executor: &mut Executor, platform: Platform, key_id: u8) -> RecordId {

@@ -127,7 +127,7 @@ impl Fixture {
     /// Returns the roster of this fixture's keys.
     pub fn to_roster(&self) -> Roster {
         Roster {
-            deployment_id: self.trust.task.id().0,
+            deployment_id: self.trust.task.deployment_id(),
             authorities: Authorities {
                 voting_keys: list_public_keys(&self.voting_keys),
                 owner_keys: self.owner_keys.each_ref().map(|key| key.public_key()),
@@ -184,7 +184,7 @@ impl Fixture {
     ) -> Self {
         let task = &self.trust.task;
         let proposal = LinkProposal {
-            previous_digest: task.link_digest().unwrap_or(task.id().0),
+            previous_digest: task.link_digest().unwrap_or(task.deployment_id()),
             recovery_count,
             roster: next.to_roster(),
             kind,

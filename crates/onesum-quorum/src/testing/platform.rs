@@ -67,7 +67,7 @@ impl Platform for MemoryPlatform {
 
     fn attest_key(&mut self, ballot_key: PublicKey) -> io::Result<Signed<Attestation>> {
         let attestation = Attestation {
-            deployment_id: self.trust.task.id().0,
+            deployment_id: self.trust.task.deployment_id(),
             replica_index: self.replica_index,
             measurement: (self.disk.lock().measurement).unwrap_or(self.trust.measurements[0]),
             memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,

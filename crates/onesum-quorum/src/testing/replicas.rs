@@ -147,7 +147,8 @@ impl TestReplica {
     /// # Panics
     /// If the replica is stopped.
     pub fn handle_request(&self, request: &Request) -> Reply {
-        let frame = self.handle_frame(&request.encode_call(self.platform.trust.task.id().0));
+        let frame =
+            self.handle_frame(&request.encode_call(self.platform.trust.task.deployment_id()));
         Reply::from_bytes(&frame.expect("the replica is running")).expect("the reply decodes")
     }
 

@@ -128,6 +128,7 @@ pub async fn wait_until_idle() {
 
 pub fn list_counts(enclave: &TestReplicas, indexes: Range<usize>) -> Vec<u32> {
     let request = Request::AppendEntries {
+        is_closed: false,
         task_id: enclave.fixture.trust.task.id(),
         round: ROUND,
         prefix: MemberSet::default(),

@@ -14,4 +14,5 @@ mod recoveries;
 mod repairs;
 mod rosters;
 mod rounds;
+mod tasks;
 mod watermarks;

@@ -118,7 +118,7 @@ impl Injector {
                 return None;
             };
             let status = reply.status.statement;
-            (status.role == ReplicaRole::Voter && !status.needs_repair).then_some(())
+            (status.role == ReplicaRole::Voter && !status.needs_repair()).then_some(())
         })
         .await
     }

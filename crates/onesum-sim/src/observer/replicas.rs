@@ -89,6 +89,7 @@ impl Replicas {
         batches: &[Arc<CertifiedBatch>],
     ) -> Option<MemberSet> {
         let request = Request::AppendEntries {
+            is_closed: false,
             task_id: self.fleet.trust.task.id(),
             round,
             prefix,

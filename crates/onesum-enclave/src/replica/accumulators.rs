@@ -1,0 +1,197 @@
+//! Which rounds have an accumulator. Any can be rebuilt, so all tasks share a bounded memory.
+//!
+//! An open round gets only free memory. A closed round also takes that of open rounds, and of closed
+//! rounds of tasks with higher ids. All replicas thus prefer the same closed rounds, so each of those
+//! reaches a quorum.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use onesum_protocol::{MemberAccumulator, RoundNumber, TaskId};
+
+use crate::device_set::DeviceTable;
+use crate::message::Refusal;
+use crate::workers::lock_mutex;
+
+/// The memory of all accumulators. See `journal/tasks-in-the-log.md`.
+const MAX_TOTAL_BYTES: usize = 9_000_000;
+
+/// This many are allowed whatever their size, so that a deployment with one task never waits.
+const GUARANTEED_COUNT: usize = 2;
+
+/// A closed round whose accumulator stays unused while one task is refused this often has stalled.
+const MAX_REFUSAL_COUNT: u8 = 16;
+
+pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
+
+pub(super) type RoundId = (TaskId, RoundNumber);
+
+/// One round's sums, or `None` while it has no member. No thread holds the lock while it opens seeds.
+#[derive(Default)]
+pub(super) struct SharedAccumulator(Arc<Mutex<Option<Accumulator>>>);
+
+impl SharedAccumulator {
+    pub fn lock_sums(&self) -> MutexGuard<'_, Option<Accumulator>> {
+        lock_mutex(&self.0)
+    }
+}
+
+/// A clone of a replica shares nothing with the original.
+#[cfg(feature = "testing")]
+impl Clone for SharedAccumulator {
+    fn clone(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.lock_sums().clone())))
+    }
+}
+
+#[derive(Default)]
+#[cfg_attr(feature = "testing", derive(Clone))]
+pub(super) struct AccumulatorCache(BTreeMap<RoundId, CacheEntry>);
+
+#[derive(Default)]
+#[cfg_attr(feature = "testing", derive(Clone))]
+struct CacheEntry {
+    accumulator: SharedAccumulator,
+    memory_bytes: usize,
+    /// Whether the round is closed, and its sums have not been released since.
+    is_awaited: bool,
+    /// How often each task's closed round was refused since this one was last fed.
+    refusal_counts: BTreeMap<TaskId, u8>,
+}
+
+impl AccumulatorCache {
+    pub fn get(&self, round_id: RoundId) -> Option<&SharedAccumulator> {
+        self.0.get(&round_id).map(|entry| &entry.accumulator)
+    }
+
+    /// Lets the round's accumulator grow to `memory_bytes`, and returns a handle to it.
+    pub fn reserve_memory(
+        &mut self,
+        round_id: RoundId,
+        memory_bytes: usize,
+        is_closed: bool,
+    ) -> Result<SharedAccumulator, Refusal> {
+        let Some(evicted_ids) = self.choose_evictions(round_id, memory_bytes, is_closed) else {
+            for entry in self.0.values_mut().filter(|_| is_closed) {
+                let count = entry.refusal_counts.entry(round_id.0).or_default();
+                *count = count.saturating_add(1);
+            }
+            return Err(Refusal::AccumulatorsFull);
+        };
+        self.retain_rounds(|held_id| !evicted_ids.contains(&held_id));
+        let entry = self.0.entry(round_id).or_default();
+        entry.memory_bytes = entry.memory_bytes.max(memory_bytes);
+        entry.is_awaited |= is_closed;
+        entry.refusal_counts.clear();
+        Ok(SharedAccumulator(Arc::clone(&entry.accumulator.0)))
+    }
+
+    /// Records whether an aggregator waits for the round's sums.
+    pub fn set_awaited(&mut self, round_id: RoundId, is_awaited: bool) {
+        if let Some(entry) = self.0.get_mut(&round_id) {
+            entry.is_awaited = is_awaited;
+        }
+    }
+
+    pub fn retain_rounds(&mut self, is_kept: impl Fn(RoundId) -> bool) {
+        self.0.retain(|round_id, _| is_kept(*round_id));
+    }
+
+    /// Returns the other rounds that must go for `round_id` to have `memory_bytes`, if they all may.
+    fn choose_evictions(
+        &self,
+        round_id: RoundId,
+        memory_bytes: usize,
+        is_closed: bool,
+    ) -> Option<Vec<RoundId>> {
+        let others = || self.0.iter().filter(|(held_id, _)| **held_id != round_id);
+        let may_evict = |(held_id, entry): &(&RoundId, &CacheEntry)| {
+            let has_stalled = entry.refusal_counts.get(&round_id.0) >= Some(&MAX_REFUSAL_COUNT);
+            is_closed && (!entry.is_awaited || **held_id > round_id || has_stalled)
+        };
+        let mut candidates = Vec::from_iter(others().filter(may_evict));
+        // The last goes first: an open round, and among those the one that frees the most.
+        candidates.sort_by_key(|(held_id, entry)| match entry.is_awaited {
+            true => (0, Some(**held_id)),
+            false => (entry.memory_bytes, None),
+        });
+        let mut other_bytes: usize = others().map(|(_, entry)| entry.memory_bytes).sum();
+        let (other_count, mut evicted_ids) = (others().count(), Vec::new());
+        while other_bytes + memory_bytes > MAX_TOTAL_BYTES
+            && other_count - evicted_ids.len() >= GUARANTEED_COUNT
+        {
+            let (held_id, entry) = candidates.pop()?;
+            other_bytes -= entry.memory_bytes;
+            evicted_ids.push(*held_id);
+        }
+        Some(evicted_ids)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_protocol::Digest;
+
+    use super::*;
+
+    /// Three of these fit.
+    const THIRD_BYTES: usize = MAX_TOTAL_BYTES / 3;
+
+    fn reserve_third(cache: &mut AccumulatorCache, task_byte: u8, is_closed: bool) -> bool {
+        (cache.reserve_memory(to_round_id(task_byte), THIRD_BYTES, is_closed)).is_ok()
+    }
+
+    fn to_round_id(task_byte: u8) -> RoundId {
+        (TaskId(Digest([task_byte; 32])), RoundNumber::FIRST)
+    }
+
+    fn list_tasks(cache: &AccumulatorCache) -> Vec<u8> {
+        cache.0.keys().map(|(task_id, _)| task_id.0.0[0]).collect()
+    }
+
+    #[test]
+    fn closed_round_evicts_open_ones_first_and_then_those_of_higher_ids() {
+        let mut cache = AccumulatorCache::default();
+        for (task_byte, is_closed, expected) in [
+            (1, false, &[1][..]),
+            (7, true, &[1, 7]),
+            (8, true, &[1, 7, 8]),
+            (2, false, &[1, 7, 8]),
+            (6, true, &[6, 7, 8]),
+            (9, true, &[6, 7, 8]),
+            (5, true, &[5, 6, 7]),
+        ] {
+            let is_reserved = reserve_third(&mut cache, task_byte, is_closed);
+            assert_eq!(
+                (is_reserved, &list_tasks(&cache)[..]),
+                (expected.contains(&task_byte), expected)
+            );
+        }
+        cache.set_awaited(to_round_id(5), false);
+        assert!(reserve_third(&mut cache, 9, true));
+        assert_eq!(list_tasks(&cache), [6, 7, 9]);
+    }
+
+    #[test]
+    fn stalled_round_yields_and_one_that_is_fed_does_not() {
+        let mut cache = AccumulatorCache::default();
+        assert!((1..=3).all(|task_byte| reserve_third(&mut cache, task_byte, true)));
+        for _ in 0..MAX_REFUSAL_COUNT {
+            assert!(!reserve_third(&mut cache, 9, true));
+            assert!(reserve_third(&mut cache, 2, true) && reserve_third(&mut cache, 3, true));
+        }
+        assert!(reserve_third(&mut cache, 9, true));
+        assert_eq!(list_tasks(&cache), [2, 3, 9]);
+    }
+
+    #[test]
+    fn two_rounds_of_any_size_fit() {
+        let mut cache = AccumulatorCache::default();
+        let mut reserve_all =
+            |task_byte| cache.reserve_memory(to_round_id(task_byte), MAX_TOTAL_BYTES, false);
+        assert_eq!(
+            [1, 2, 3].map(|task_byte| reserve_all(task_byte).is_ok()),
+            [true, true, false]
+        );
+    }
+}

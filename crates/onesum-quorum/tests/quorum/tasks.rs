@@ -1,0 +1,163 @@
+//! Clients of tasks that a delegate has created.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_log::{CommandError, TaskChangeError};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, Hashable, RoundNumber, TaskRequest, TaskSpec};
+use onesum_quorum::testing::{TestReplicas, add_members, create_task};
+use onesum_quorum::{Quorum, QuorumError};
+
+use crate::harness::*;
+
+/// Returns the client of the task of `fixture`, and 1,000 members of its round `number`.
+async fn fill_round(quorum: &Quorum, fixture: &Fixture, number: RoundNumber) -> (Quorum, Cohort) {
+    let quorum = quorum.with_trust(fixture.trust.clone());
+    let (round, source) = (fetch_round(&quorum, number).await, Arc::default());
+    let masked_sum = add_members(fixture, &round, 0..1_000, &source);
+    (
+        quorum,
+        Cohort {
+            round,
+            source,
+            masked_sum,
+        },
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn task_is_created_published_reshaped_retired_and_deleted() {
+    let (enclave, first_quorum, first_round) = start_round().await;
+    let fixture = create_task(&first_quorum, &enclave.fixture, "a", |spec| {
+        spec.dimension = 3
+    })
+    .await;
+    let (task_id, definition) = (
+        fixture.trust.task.id(),
+        fixture.trust.task.definition().unwrap(),
+    );
+    let creation = enclave
+        .fixture
+        .sign_creation(1, "a", |spec| spec.dimension = 3);
+    assert_eq!(
+        &enclave.connect().change_task(&creation).await.unwrap(),
+        definition
+    );
+
+    let (quorum, cohort) = fill_round(&first_quorum, &fixture, ROUND).await;
+    let spec = TaskSpec {
+        version: 2,
+        dimension: 5,
+        ..definition.spec.clone()
+    };
+    let reshape = fixture.sign_task_request(TaskRequest::Reshape { task_id, spec });
+    let reshaped = fixture.for_task(&quorum.change_task(&reshape).await.unwrap());
+    let mut previous = cohort.publish(&quorum, Digest::default()).await.statement;
+    for number in 2..=DESCRIPTOR_LOOKAHEAD {
+        previous = abort_round(&quorum, &fetch_round(&quorum, RoundNumber(number)).await).await;
+    }
+    enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.restart());
+    let (quorum, cohort) = fill_round(&quorum, &reshaped, previous.round().next()).await;
+    assert_eq!(cohort.round.task().layout().dimension(), 5);
+    cohort.publish(&quorum, previous.digest()).await;
+
+    let retirement = fixture.sign_task_request(TaskRequest::Retire {
+        task_id,
+        version: 2,
+    });
+    quorum.change_task(&retirement).await.unwrap();
+    let error = quorum.delete_task(task_id).await.unwrap_err();
+    let not_ended = CommandError::from(TaskChangeError::NotEnded);
+    assert_eq!(error.to_string(), QuorumError::from(not_ended).to_string());
+    for offset in 1..=DESCRIPTOR_LOOKAHEAD {
+        let number = cohort.round.number().advance_by(offset);
+        abort_round(&quorum, &fetch_round(&quorum, number).await).await;
+    }
+    quorum.delete_task(task_id).await.unwrap();
+    enclave.connect().delete_task(task_id).await.unwrap();
+    assert!(quorum.fetch_announcement(RoundNumber(18)).await.is_err());
+    assert!(quorum.probe_replicas().await.iter().all(Result::is_err));
+    assert!(first_quorum.change_task(&creation).await.is_err());
+    abort_round(&first_quorum, &first_round).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_of_many_tasks_end_rounds_at_once() {
+    let (enclave, first_quorum, _) = start_round().await;
+    let connect_slowly = |aggregator_index| {
+        let links = enclave.to_links().into_iter().zip(0..);
+        connect_links(
+            &enclave,
+            links.map(|(link, index)| jitter_link(link, [aggregator_index, index, 0])),
+        )
+    };
+    let (aggregators, mut quorums) = ([0, 1].map(connect_slowly), Vec::new());
+    for task_index in 0..20 {
+        let fixture = create_task(
+            &first_quorum,
+            &enclave.fixture,
+            &task_index.to_string(),
+            |_| {},
+        )
+        .await;
+        quorums.push(aggregators[task_index % 2].with_trust(fixture.trust));
+    }
+    let abort_first_round =
+        async |quorum| abort_round(quorum, &fetch_round(quorum, ROUND).await).await;
+    join_all(quorums.iter().map(abort_first_round)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_joins_is_repaired_for_each_task() {
+    let (enclave, first_quorum, _) = start_round().await;
+    let fixture = create_task(&first_quorum, &enclave.fixture, "a", |_| {}).await;
+    let (quorum, cohort) = fill_round(&first_quorum, &fixture, ROUND).await;
+    enclave.replicas[3].wipe();
+    assert_all_vote(&first_quorum).await;
+    feed_until_idle(&first_quorum, &Default::default()).await;
+    let list_repairs = || {
+        let tasks = enclave.replicas[3].read_status().status.statement.tasks;
+        [&enclave.fixture, &fixture].map(|fixture| tasks[&fixture.trust.task.id()].needs_repair)
+    };
+    assert_eq!(list_repairs(), [false, true]);
+    assert_all_vote(&quorum).await;
+    cohort.feed_until_idle(&quorum).await;
+    assert_eq!(list_repairs(), [false, false]);
+    enclave.replicas[0].stop();
+    cohort.publish(&quorum, Digest::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_round_without_memory_is_checked_once_and_fed_when_it_is_closed() {
+    let enclave = TestReplicas::new(1);
+    let refuse_open_rounds = |link| {
+        build_link(link, |request, reply| {
+            if matches!(request, Request::AppendEntries { is_closed: false, batches, .. } if !batches.is_empty())
+            {
+                *reply = Reply::Refused(Refusal::AccumulatorsFull);
+            }
+        })
+    };
+    let counter = RequestCounter::new(|request| matches!(request, Request::AppendEntries { .. }));
+    let quorum = connect_links(
+        &enclave,
+        counter
+            .wrap_links(&enclave)
+            .into_iter()
+            .map(refuse_open_rounds),
+    );
+    assert_all_vote(&quorum).await;
+    let (quorum, cohort) = fill_round(&quorum, &enclave.fixture, ROUND).await;
+    let _elapsed = tokio::time::timeout(
+        std::time::Duration::from_secs(60),
+        quorum.run_feeder(&*cohort.source),
+    )
+    .await;
+    assert_eq!(counter.take_count(), 2 * 4);
+    cohort.publish(&quorum, Digest::default()).await;
+}
