@@ -182,7 +182,7 @@ def test_the_manual_s_script_runs_on_a_simulation_with_one_changed_line(
 
 
 def create_trainer(directory: Path, **options: Any) -> onesum.Trainer:
-    simulation = onesum.Simulation(SCHEMA, device_count=3, run_device=run_device)
+    simulation = onesum.Simulation(SCHEMA, device_count=3, run_device=run_device, thread_count=2)
     return onesum.Trainer(simulation, SCHEMA, state_directory=directory, **options)
 
 

@@ -12,10 +12,11 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from queue import SimpleQueue
 
 import numpy as np
 import pytest
-from support import DIMENSION, REPOSITORY_DIRECTORY, ROUND_SECONDS, THREAD_COUNT, Array
+from support import DIMENSION, REPOSITORY_DIRECTORY, ROUND_SECONDS, THREAD_COUNT, Array, submit_all
 
 import onesum
 
@@ -140,6 +141,40 @@ def test_trainers_devices_and_auditors_cross_a_gap(tmp_path: Path) -> None:
         assert audit.returncode == 0, audit.stderr
         suspects = run_module("onesum", "suspects", *trust_arguments, "--url", client.urls[0])
         assert suspects.stdout == "suspects: 0\n", suspects.stderr
+
+
+def test_a_trainer_continues_its_lineage_after_a_gap(tmp_path: Path) -> None:
+    model = {"weight": np.zeros(4, np.float32)}
+    schema = onesum.Schema(model, clip=1, max_weight=1, noise_multiplier=0)
+    with onesum.LocalCluster(schema, round_seconds=ROUND_SECONDS) as cluster:
+        client, devices = cluster.client, cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)
+        trainer = onesum.Trainer(
+            client, schema, state_directory=tmp_path / "lineage", initial_model=model
+        )
+        steps = SimpleQueue[list[onesum.TrainingStep]]()
+        threading.Thread(
+            target=lambda: steps.put(list(trainer.iterate_steps(1))), daemon=True
+        ).start()
+        while client.fetch_open_round().is_awaiting_model:
+            time.sleep(0.1)
+        recovery = run_module("onesum", "recover", cluster.directory, "--force")
+        assert recovery.returncode == 0, recovery.stderr
+        for url in client.urls:
+            wait_for_round(cluster, url, FIRST_ROUND)
+
+        change = {"weight": np.ones(4, np.float32)}
+        updates = [
+            schema.encode(change, weight=1, device=device, model=model) for device in devices
+        ]
+        submit_all(onesum.Client(client.trust, client.urls, retry_timeout=120), devices, updates)
+        cluster.close_round()
+        rounds = [(step.round_number, step.abort_reason) for step in steps.get(timeout=300)]
+        assert rounds == [(1, "round_in_gap"), (FIRST_ROUND, None)]
+
+        (tmp_path / "model").write_bytes(trainer.model.to_bytes())
+        options = ["--archive", tmp_path / "lineage", "--trust", cluster.trust_path]
+        verification = run_module("onesum", "verify-model", tmp_path / "model", *map(str, options))
+        assert "gap begins at round 1\n" in verification.stdout, verification.stderr
 
 
 def wait_for_round(cluster: onesum.LocalCluster, url: str, round_number: int) -> None:

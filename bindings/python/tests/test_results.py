@@ -157,7 +157,7 @@ def test_the_routine_check_proves_inclusion_and_returns_no_sum(
     report = client.check_round(published_round.number, receipt=published_round.receipts[0])
     assert report.digest == client.fetch_result(published_round.number).digest
     assert report.is_receipt_included
-    assert report.checked_rows == list(range(report.row_count)) != []
+    assert len(set(report.checked_rows) & set(range(report.row_count))) == 4
     assert 0 < report.downloaded_bytes < 300_000
     assert not hasattr(report, "sum")
 

@@ -338,8 +338,9 @@ fn a_lineage_passes_an_abort_a_gap_and_another_optimizer() {
 
 #[test]
 fn a_restart_gives_the_same_model_whatever_the_checkpoint() {
+    type EditCheckpoint = fn(&mut Vec<u8>, Vec<u8>);
     let expected = Run::with_sums(ADAM, 3).training.model().digest();
-    let edits: [fn(&mut Vec<u8>, Vec<u8>); 4] = [
+    let edits: [EditCheckpoint; 4] = [
         |_, _| {},
         |latest, earlier| *latest = earlier,
         |latest, _| latest.clear(),

@@ -3,7 +3,9 @@
 import tempfile
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -43,8 +45,9 @@ class SimulatedSchedule:
 class Simulation:
     """Replaces the `Client` of a `Trainer` and of its devices. Nothing is masked, sent or certified.
 
-    In each round it calls `run_device(simulation, device)` for each of `devices`. Without
-    `run_device`, other threads run the devices, and a round ends once all have submitted.
+    In each round it calls `run_device(simulation, device)` for each of `devices`, on
+    `thread_count` threads. Without `run_device`, the caller's threads run the devices, and a round
+    ends once all have submitted.
     """
 
     def __init__(
@@ -53,12 +56,14 @@ class Simulation:
         device_count: int = 20,
         *,
         run_device: Callable[[Any, Device], object] | None = None,
+        thread_count: int = 1,
     ) -> None:
-        if device_count < 1:
-            raise ValueError(f"device_count is {device_count}; expected at least 1")
+        for name, count in {"device_count": device_count, "thread_count": thread_count}.items():
+            if count < 1:
+                raise ValueError(f"{name} is {count}; expected at least 1")
         self._directory = tempfile.TemporaryDirectory(prefix="onesum-")
         self.devices: list[Device] = enroll_simulated_devices(device_count, self._directory.name)
-        self._schema, self._run_device = schema, run_device
+        self._schema, self._run_device, self._thread_count = schema, run_device, thread_count
         self._condition = threading.Condition()
         self._models: dict[int, ModelFile] = {}
         self._open_round(1)
@@ -140,8 +145,9 @@ class Simulation:
     def _finish_round(self) -> tuple[NDArray[np.int64], int]:
         """Returns the open round's sum and member count, and opens the next round."""
         if self._run_device is not None:
-            for device in self.devices:
-                self._run_device(self, device)
+            with ThreadPoolExecutor(self._thread_count) as executor:
+                map_devices = executor.map if self._thread_count > 1 else map
+                list(map_devices(partial(self._run_device, self), self.devices))
         with self._condition:
             if self._run_device is None:
                 self._condition.wait_for(lambda: len(self._member_ids) >= len(self.devices))
