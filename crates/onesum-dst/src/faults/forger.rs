@@ -64,7 +64,8 @@ struct Forger {
 
 impl Forger {
     fn new(cluster: &Cluster, certified: CertifiedState, hostile_index: usize) -> Self {
-        let trust = verify_links(cluster, &certified.links);
+        let mut trust = verify_links(cluster, &certified.links);
+trust.measurements.clone_from(&certified.state.roster.measurements);
         Self {
             fixture: cluster.fixture.with_trust(trust),
             certified,

@@ -59,8 +59,8 @@ impl SealChecker {
         }
     }
 
-    pub fn list_violations(&self) -> impl Iterator<Item = String> {
-        self.unsealed_rounds.iter().map(|round| {
+    /// Requests of the rounds before `first_round` are replays from an earlier epoch.
+pub fn list_violations(&self, first_round: RoundNumber) -> impl Iterator<Item = String> { self.unsealed_rounds.range(first_round..).map(|round| {
             format!(
                 "P1, round {round}: a release was proposed before a quorum held its final watermark"
             )
