@@ -58,6 +58,8 @@ struct BalancerState {
     verifier_latency: Duration,
     /// The same for each upload, without the round trips. It follows a rise at once.
     upload_latency: Duration,
+    /// The uploads in the last verifier's reply.
+    answered_size: usize,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
     /// By replica index.
@@ -105,6 +107,7 @@ impl Balancer {
                 active_limit: MAX_ACTIVE_BATCHES,
                 verifier_latency: Duration::ZERO,
                 upload_latency: Duration::ZERO,
+                answered_size: 0,
                 batch_count: 0,
                 replicas: vec![ReplicaLoad::default(); replica_count],
             }),
@@ -142,6 +145,7 @@ impl Balancer {
         let mut state = self.state.lock();
         let upload_latency = latency.saturating_sub(round_trip) / upload_count as u32;
         state.upload_latency = upload_latency.max((3 * state.upload_latency + upload_latency) / 4);
+        state.answered_size = upload_count;
         state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
         if latency > round_trip + MAX_UNQUEUED_LATENCY {
             state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);
@@ -150,9 +154,13 @@ impl Balancer {
         }
     }
 
+    /// The limit at most doubles with each reply, since a burst arrives before its first reply shows the replicas' speed.
     pub fn get_batch_limit(&self) -> usize {
-        let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(self.state.lock().upload_latency);
-        (upload_count as usize).max(MIN_LIMITED_BATCH_SIZE)
+        let state = self.state.lock();
+        let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
+        upload_count
+            .min(2 * state.answered_size)
+            .max(MIN_LIMITED_BATCH_SIZE)
     }
 
     pub fn get_verifier_latency(&self) -> Duration {

@@ -32,8 +32,8 @@ pub struct ReplicaHost {
 struct HostState {
     original: Arc<TestReplica>,
     clone: Option<(Arc<TestReplica>, Routing)>,
-    /// While a store is in flight: its instance, and the disk before it.
-    unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot)>,
+    /// While a store is in flight: its instance, and the disk and the permit before it.
+    unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot, Option<Digest>)>,
     /// Every call that has changed the disk.
     earlier_calls: Vec<Bytes>,
 }
@@ -92,8 +92,14 @@ impl ReplicaHost {
     /// Kills and starts every instance. A store in flight gets no reply, and may be lost.
     pub fn restart(&self) {
         let mut state = self.state.lock();
-        if let Some((instance, disk)) = state.unsynced_store.take().filter(|_| rand::random()) {
+        if let Some((instance, disk, permit)) =
+            state.unsynced_store.take().filter(|_| rand::random())
+        {
             instance.roll_back(&disk);
+            // A launcher erases a used permit only once the state is durable.
+            if let Some(permit) = instance.get_permit().or(permit) {
+                instance.permit_link(permit);
+            }
         }
         state.original.restart();
         state.clone.iter().for_each(|(clone, _)| clone.restart());
@@ -181,7 +187,7 @@ impl ReplicaHost {
         let instance = self.select_instance(source);
         let lie = (ReplicaFault::ALL.into_iter())
             .find(|&lie| network.has_fault(host, HostFault::Lie(lie)));
-        let disk = instance.take_snapshot();
+        let (disk, permit) = (instance.take_snapshot(), instance.get_permit());
         instance.set_fault(lie);
         instance.set_disk_full(network.has_fault(host, HostFault::FullDisk));
         let reply_frame = (instance.handle_frame(frame)).expect("the instance is running");
@@ -191,7 +197,7 @@ impl ReplicaHost {
                 .lock()
                 .earlier_calls
                 .push(Bytes::copy_from_slice(frame));
-            self.state.lock().unsynced_store = Some((instance, disk));
+            self.state.lock().unsynced_store = Some((instance, disk, permit));
             network.wait_for_disk(host).await;
             (self.state.lock().unsynced_store.take()).ok_or(ConnectionError)?;
         }

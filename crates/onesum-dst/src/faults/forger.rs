@@ -65,7 +65,9 @@ struct Forger {
 impl Forger {
     fn new(cluster: &Cluster, certified: CertifiedState, hostile_index: usize) -> Self {
         let mut trust = verify_links(cluster, &certified.links);
-trust.measurements.clone_from(&certified.state.roster.measurements);
+        trust
+            .measurements
+            .clone_from(&certified.state.roster.measurements);
         Self {
             fixture: cluster.fixture.with_trust(trust),
             certified,

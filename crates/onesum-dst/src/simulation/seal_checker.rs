@@ -60,7 +60,8 @@ impl SealChecker {
     }
 
     /// Requests of the rounds before `first_round` are replays from an earlier epoch.
-pub fn list_violations(&self, first_round: RoundNumber) -> impl Iterator<Item = String> { self.unsealed_rounds.range(first_round..).map(|round| {
+    pub fn list_violations(&self, first_round: RoundNumber) -> impl Iterator<Item = String> {
+        self.unsealed_rounds.range(first_round..).map(|round| {
             format!(
                 "P1, round {round}: a release was proposed before a quorum held its final watermark"
             )

@@ -68,7 +68,9 @@ impl Simulation {
         }));
         let report = checker.finish();
         report.violations.iter().for_each(trace::record_violation);
-        seals.list_violations(self.cluster.get_first_round()).for_each(trace::record_violation);
+        seals
+            .list_violations(self.cluster.get_first_round())
+            .for_each(trace::record_violation);
         outcomes
             .values()
             .for_each(|outcome| self.trainer.check_outcome(outcome));

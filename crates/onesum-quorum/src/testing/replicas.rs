@@ -89,6 +89,11 @@ impl TestReplica {
         }
     }
 
+    /// Returns the host's permit, until the replica has used it.
+    pub fn get_permit(&self) -> Option<Digest> {
+        self.platform.disk.lock().evidence.permit
+    }
+
     /// Starts a second instance from a block-level copy of the whole host.
     pub fn start_clone(&self) -> Arc<Self> {
         Self::start(MemoryPlatform {
@@ -165,7 +170,13 @@ impl TestReplica {
             && let (Ok(call), Ok(mut reply)) =
                 (Call::from_bytes(request), Reply::from_bytes(&frame))
         {
-            let read_state = || self.read_state().expect("a member has a state").state;
+            // A replica whose last store failed shows its state only once it can store again.
+            let read_state = || {
+                let was_full = std::mem::take(&mut self.platform.disk.lock().is_full);
+                let certified = self.read_state().expect("a member has a state");
+                self.set_disk_full(was_full);
+                certified.state
+            };
             fault.corrupt_reply(&self.platform, read_state, &call.request, &mut reply);
             return Some(reply.to_bytes());
         }

@@ -196,16 +196,26 @@ async fn abandoned_batches_are_withdrawn_from_the_replicas() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_replicas_get_smaller_batches() {
-    let (load, quorum) = Load::start().await;
-    load.certify_batches(&quorum, 1).await;
-    assert_eq!(quorum.get_max_batch_size(), 32);
-    for (service_ms, expected_size) in [(35, 17), (200, 8)] {
-        let links =
-            CallCounts::default().wrap_links(&load.enclave, Duration::from_millis(service_ms));
-        let quorum = connect_links(&load.enclave, links);
-        load.count_signatures(&quorum).await;
-        assert_eq!(quorum.get_max_batch_size(), expected_size);
+async fn batches_double_in_size_until_their_replies_take_600_ms() {
+    let (enclave, _, round) = start_round().await;
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..32);
+    for (upload_ms, expected_sizes) in [(1, [8, 16, 32, 32]), (48, [8, 12, 12, 12]), (200, [8; 4])]
+    {
+        let compute_delay = move |frame: &[u8]| match Call::from_bytes(frame).unwrap().request {
+            Request::SignBatch { uploads, .. } => {
+                Duration::from_millis(upload_ms) * uploads.len() as u32
+            }
+            _ => Duration::ZERO,
+        };
+        let links = enclave.to_links().into_iter();
+        let quorum = connect_links(&enclave, links.map(|link| delay_link(link, compute_delay)));
+        for expected_size in expected_sizes {
+            assert_eq!(quorum.get_max_batch_size(), expected_size, "{upload_ms} ms");
+            quorum
+                .certify_batch(&round, &uploads[..expected_size])
+                .await
+                .unwrap();
+        }
     }
 }
 
