@@ -27,3 +27,15 @@ The file is in a directory of its own, because a Landlock rule belongs to an ino
 - The aggregator started one watermark writer for each replica of the trust file. It now starts six, of which two wait for a growth.
 - A launcher compared its secret with the trust file, which cannot change because its voting keys are in the task's id. A new replica's config names its platform key.
 - `onesum permit` verified the owners against the trust file. The request's file now carries the chain, so that it works after a rotation of the owner keys.
+
+## Moving a host
+
+A host's address is in certificates, in four kinds of config file, in etcd's member list and in the cluster map.
+
+| Option | What goes wrong |
+|---|---|
+| Regenerate each host's configs at the authority | It drops the operator's edits, which the authority cannot see. |
+| Route the old URLs to the new ones, and change nothing else | The map keeps addresses that another machine may later get. |
+| **One public list of all addresses, which each host applies to its own files** | It takes one command on every host, and a restart of the aggregators for a moved etcd member. |
+
+The list is declarative, so a host that missed one move is corrected by the next. Only this option was built.

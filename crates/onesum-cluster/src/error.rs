@@ -116,6 +116,8 @@ pub enum ClusterError {
     #[error(transparent)]
     State(Box<StateError>),
     #[error(transparent)]
+    Ledger(#[from] onesum_storage::LedgerError),
+    #[error(transparent)]
     Blob(#[from] onesum_storage::BlobError),
     #[error(transparent)]
     Transport(#[from] TransportError),

@@ -90,7 +90,7 @@ logger: zap
 }
 
 /// etcd requires an explicit port, also for 443, and refuses a path, even `/`.
-fn format_url(url: &Url) -> String {
+pub(crate) fn format_url(url: &Url) -> String {
     let host = url.host_str().unwrap_or_default();
     format!(
         "https://{host}:{}",

@@ -52,6 +52,8 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 pub const RECOVERY_FILE: &str = "recovery.bin";
 /// In the authority's directory: the last request for a roster change, with the chain before it.
 pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
+/// In the authority's directory: every node's address after the last `onesum move-host`.
+pub const ADDRESSES_FILE: &str = "addresses.toml";
 /// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
 /// In the authority's and each node's directory: the certificate of the TLS authority.

@@ -83,7 +83,7 @@ pub(crate) fn remove_from_manifest(host_directory: &Path, name: &str) -> Result<
     write_manifest(host_directory, nodes)
 }
 
-fn write_manifest(host_directory: &Path, nodes: Vec<Node>) -> Result<(), ClusterError> {
+pub(crate) fn write_manifest(host_directory: &Path, nodes: Vec<Node>) -> Result<(), ClusterError> {
     let manifest = Manifest {
         version: layout::FormatVersion::CURRENT,
         nodes,

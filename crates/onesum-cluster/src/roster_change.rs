@@ -31,6 +31,8 @@ pub struct LinkOptions<'a> {
 pub enum OperatorStep<'a> {
     /// Run `onesum permit` with this file on each replica's host.
     Permit(&'a Path),
+    /// Run `onesum set-addresses` with this file on every host, and start the moved one.
+    SetAddresses(&'a Path),
     /// Copy this file under `hosts/` to its host.
     CopyFile(&'a Path),
     /// Start this new node, whose host has this directory.

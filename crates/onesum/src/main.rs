@@ -54,6 +54,10 @@ enum Command {
     RemoveAggregator(commands::add_node::RemovalArguments),
     /// Add a store to a deployment
     AddStore(commands::add_node::StoreArguments),
+    /// Give a separate host a new address
+    MoveHost(commands::move_host::Arguments),
+    /// Apply the addresses from `onesum move-host` to this host's files
+    SetAddresses(commands::move_host::HostArguments),
     /// Move a store, or replace its disk
     SetStore(commands::set_store::Arguments),
     /// Change the round duration or the retention, and print the cluster map
@@ -160,6 +164,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             commands::add_node::run_remove_aggregator(arguments)
         }
         Command::AddStore(arguments) => commands::add_node::run_add_store(arguments),
+        Command::MoveHost(arguments) => commands::move_host::run(arguments),
+        Command::SetAddresses(arguments) => commands::move_host::run_on_host(arguments),
         Command::SetStore(arguments) => commands::set_store::run(arguments),
         Command::Configure(arguments) => commands::configure::run(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),

@@ -22,6 +22,7 @@ pub mod format;
 pub mod init;
 pub mod issue_certificate;
 pub mod migrate;
+pub mod move_host;
 pub mod node;
 pub mod privacy;
 pub mod publish_model;

@@ -73,9 +73,7 @@ impl Arguments {
         let options = LinkOptions {
             program: &std::env::current_exe().context("cannot find the onesum binary")?,
             owner_key_files: &self.owners.key_files,
-            request_step: &|step| {
-                print_step(step).unwrap_or_else(|error| tracing::warn!("{error:#}"))
-            },
+            request_step: &report_step,
         };
         let mut deployment = Deployment::open(&self.directory)?;
         runtime::block_on(async { Ok(command(&mut deployment, &options).await?) })
@@ -167,8 +165,17 @@ pub fn run_enrolment_rotation(arguments: EnrolmentArguments) -> anyhow::Result<E
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_step(step: OperatorStep) -> anyhow::Result<()> {
+/// Prints `step`. A closed output must not end the command that waits for it.
+pub fn report_step(step: OperatorStep) {
+    print_step(step).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+}
+
+pub fn print_step(step: OperatorStep) -> anyhow::Result<()> {
     match step {
+        OperatorStep::SetAddresses(path) => print_line(format_args!(
+            "Apply {} on every host, with `onesum set-addresses FILE HOST_DIR`. On a moved host, first stop its nodes and move its certificates from hosts/ there, and then start it.",
+            path.display()
+        )),
         OperatorStep::Permit(path) => {
             request_permits(path);
             Ok(())

@@ -19,6 +19,7 @@ mod limits;
 mod migration;
 mod models;
 mod monitoring;
+mod moves;
 mod phones;
 mod reboots;
 mod recoveries;
