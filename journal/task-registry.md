@@ -24,5 +24,6 @@ The only task of a process still ends that process when it fails, since its supe
 - Each task has its own watch of the ledger, and so receives every other task's commits.
 - A later task reserves about 260 MB at the default `max_clients`.
 - Backup, repair, the removal of a store, the status and the alerts cover only the first task.
+- A later task's ledger mark has the first task's content, but a replica takes only 1,024 bytes of it. Many assigned models or a halt would exceed that, and no test covers either.
 - Uploads that are open when a quota shrinks keep their memory until they end.
 - A panic still ends the process.

@@ -178,7 +178,7 @@ def test_a_trainer_continues_its_lineage_after_a_gap(tmp_path: Path) -> None:
 
 
 def wait_for_round(cluster: onesum.LocalCluster, url: str, round_number: int) -> None:
-    """Acts as the supervisor meanwhile, since a node exits when it sees a new epoch."""
+    """Restarts each node that has exited meanwhile, as a supervisor would."""
     client = onesum.Client(cluster.trust_path, url, retry_timeout=0)
     for _ in range(1_200):
         for name in cluster.node_names:

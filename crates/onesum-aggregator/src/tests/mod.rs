@@ -43,6 +43,7 @@ mod staging_memory;
 mod stale_view;
 mod store_commands;
 mod store_faults;
+mod tasks;
 mod validation;
 mod volume_labels;
 mod watermark_quorums;

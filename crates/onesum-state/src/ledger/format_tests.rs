@@ -32,7 +32,7 @@ fn no_format_changes_without_its_version() {
         actual,
         [
             "schedule record 7: 93bf53ff",
-            "link record 1: b9be05bd",
+            "link record 1: 79ffaa1c",
             "clock record 3: e83ca165",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",

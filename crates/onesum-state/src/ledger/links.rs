@@ -170,7 +170,7 @@ pub fn compute_epoch_digest(task: &Task, pending: Option<&LinkRequest>) -> Diges
     match proposals.chain(&pending).rfind(|one| begins_epoch(one)) {
         Some(proposal) => proposal.digest(),
         None => (task.to_chain().legacy_epochs().last())
-            .map_or(task.id().0, |signed| signed.epoch.digest()),
+            .map_or(task.deployment_id(), |signed| signed.epoch.digest()),
     }
 }
 
