@@ -16,7 +16,7 @@ use crate::{Scenario, Shard};
 
 /// A body is divided into one more window if that shortens each window's time on the link by this much.
 /// At full size, half of it would save a quarter of the memory, and double the regenerations.
-const MIN_WINDOW_GAIN: Duration = Duration::from_secs(10);
+const MIN_WINDOW_GAIN: Duration = Duration::from_secs(25);
 const MAX_WINDOW_COUNT: u32 = 8;
 
 /// The tenth percentile of the standard normal distribution.
