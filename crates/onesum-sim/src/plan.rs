@@ -15,7 +15,7 @@ use crate::update::UpdateId;
 use crate::{Scenario, Shard};
 
 /// A body is divided into one more window if that shortens each window's time on the link by this much.
-/// At full size, half of it would save a quarter of the memory, and double the regenerations.
+/// At full size, 10 s would cost about a quarter more masks, for which one host has no CPU left.
 const MIN_WINDOW_GAIN: Duration = Duration::from_secs(25);
 const MAX_WINDOW_COUNT: u32 = 8;
 
