@@ -34,3 +34,7 @@ But it would let a migration or a roster change of a reverted copy erase the onl
 
 A client that knew a later chain than its device used to start from an empty witness, and so skipped the comparison with the witnessed round. With recoveries only, that outcome
 had ended anyway. With roster changes it has not, so the client now applies its chain to the device's witness.
+
+## Measured
+
+On a local cluster with 1,000 members and 2,000,000 int32 values, five checks with a receipt and a new client downloaded 167,535 to 194,937 bytes each, for 4 of 256 rows.
