@@ -29,6 +29,7 @@ ROW_LENGTHS = (32, 64, 128, 256, 512, 1_024, 2_048)
 TILE_LENGTH = 256
 PACKED_SCALAR_BITS = 250
 SLACK = 3
+RUN_BOUND_LIMIT = 2**39
 PROJECTION_LENGTH = 256
 PROJECTION_THRESHOLD = 250
 CHECK_THRESHOLD = 512**2
@@ -87,10 +88,18 @@ class Task:
     scalar_count: int | None = None
     scalar_bound: int | None = None
 
+    @property
+    def has_joint_bound(self) -> bool:
+        if not (self.value_bits and self.norm_bound):
+            return False
+        max_norm = compute_ceiling_root(self.dimension << 2 * self.value_bits - 2)
+        return self.norm_bound < min(max_norm, RUN_BOUND_LIMIT)
+
     def compute_run_bound(self, value_count: int) -> int:
+        if self.norm_bound and self.has_joint_bound:
+            return self.norm_bound
         if self.value_bits:
-            bound = compute_ceiling_root(value_count << 2 * self.value_bits - 2)
-            return min(bound, self.norm_bound or bound)
+            return compute_ceiling_root(value_count << 2 * self.value_bits - 2)
         assert self.level
         squared_norm = divide_up(value_count * (4 * self.level**2 + 1), 4)
         if self.squared_radius is None:
@@ -190,7 +199,10 @@ class Layout:
             CHECK_WORD_COUNT + GAP_LENGTH if packing.syndrome_length else 0,
         )
         if sum(lengths) <= self.row_length:
-            return divide_up(run_count, self.row_length // sum(lengths))
+            runs_per_row = self.row_length // sum(lengths)
+            if packing.task.has_joint_bound:
+                return divide_up(packing.run_count, runs_per_row) + packing.block_count
+            return divide_up(run_count, runs_per_row)
         return run_count * sum(divide_up(length, self.row_length) for length in lengths)
 
     def compute_size(self, seed_count: int = 4) -> int:
@@ -298,6 +310,10 @@ class Layout:
             "a replica's sum has at most 4N symbols": packing.run_count
             * packing.syndrome_length
             <= 4 * packing.degree,
+            "a sum of squares does not wrap": self.count_word_rows()
+            * self.row_length
+            * 4**RANGE_BITS
+            < GROUP_ORDER,
             "ten squares fill a gap": CHECK_THRESHOLD * max(bound, noise_bound) ** 2
             < compute_greedy_limit(GAP_LENGTH),
             "honest words add up within i64": (packing.run_count + packing.block_count)
@@ -401,7 +417,6 @@ def list_constant_inequalities() -> dict[str, bool]:
             for counts in histograms
             for order in range(2, MIN_SYNDROME_LENGTH + 1, 2)
         ),
-        "a sum of squares does not wrap": max(ROW_LENGTHS) * max_word**2 < GROUP_ORDER,
         "an honest masked integer fits 192 bits": (MAX_SEED_COUNT << MASK_BITS)
         + (2 << BIAS_BITS)
         < 2**192,
@@ -524,6 +539,7 @@ def main() -> None:
         Task(0, value_bits=2),
         Task(0, value_bits=16, norm_bound=1),
         Task(0, value_bits=24, norm_bound=2**24),
+        Task(0, value_bits=32, norm_bound=RUN_BOUND_LIMIT - 1),
         Task(0, level=2**28, scalar_count=1, scalar_bound=1),
         Task(0, level=1, scalar_count=2**15, scalar_bound=2**38),
     )

@@ -28,11 +28,16 @@ class Shape:
     scalar_count: int = 0
     scalar_bound: int = 0
 
+    @property
+    def joint_bound(self) -> int | None:
+        """`norm_bound`, if the proof applies it to all runs together."""
+        limit = min(ceil_root(self.dimension * 4 ** (self.value_bits - 1)), 2**39)
+        return self.norm_bound if self.norm_bound and self.norm_bound < limit else None
+
     def compute_run_bound(self, length: int) -> int:
         """Returns `b` for runs of `length` values."""
         if not self.level:
-            bound = ceil_root(length * 4 ** (self.value_bits - 1))
-            return bound if self.norm_bound is None else min(bound, self.norm_bound)
+            return self.joint_bound or ceil_root(length * 4 ** (self.value_bits - 1))
         squares = length * self.level**2 + ceil_divide(length, 4)
         if self.squared_radius is None:
             return ceil_divide(5 * ceil_root(squares), 4)
@@ -152,6 +157,8 @@ class Layout:
         groups = [266, 34] if self.syndrome_length else [266]
         run_count = self.run_count + self.block_count
         if runs_per_row := self.row_length // sum(groups):
+            if self.shape.joint_bound:
+                return ceil_divide(self.run_count, runs_per_row) + self.block_count
             return ceil_divide(run_count, runs_per_row)
         return run_count * sum(ceil_divide(length, self.row_length) for length in groups)
 

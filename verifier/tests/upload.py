@@ -345,6 +345,8 @@ class Claim:
         sizes = [266, 34] if layout.syndrome_length else [266]
         if runs_per_row := length // sum(sizes):
             start, first_size = run // runs_per_row * length + run % runs_per_row * sum(sizes), 266
+            if is_noise and layout.shape.joint_bound:
+                start = (layout.word_row_count - upload.projected_count + run) * length
         else:
             padded_sizes = [length * ceil_divide(size, length) for size in sizes]
             start, first_size = run * sum(padded_sizes), padded_sizes[0]
@@ -354,7 +356,7 @@ class Claim:
             if is_noise
             else upload.packed_weights[packed_index] << slot * layout.commitment_slot_bits
         )
-        bound = layout.run_bound
+        bound = 0 if run and layout.shape.joint_bound else layout.run_bound
         if run >= layout.run_count - layout.scalar_run_count:
             bound = layout.noise_bound if is_noise else layout.shape.scalar_bound
         integer_weights = [
@@ -377,16 +379,22 @@ class Claim:
         layout = self._upload.layout
         length, row_weights = layout.row_length, [0] * layout.word_row_count
         self.positions = [1] * length
+        kind_count = len(groups) // self._upload.projected_count
+        joint_count = kind_count * layout.run_count if layout.shape.joint_bound else 0
+
+        def read_weights(count: int) -> list[int]:
+            weights = read_integers(stream, count)
+            return [weights[i % kind_count if i < joint_count else i] for i in range(count)]
+
         if layout.word_row_count <= self._upload.projected_count:
             row_weights, self.positions = read_integers(stream, len(row_weights)), [0] * length
-            for entries, _ in groups:
-                if entries.start < length:
-                    self.positions[entries.start : entries.stop] = [stream.read_integer(16)] * len(
-                        entries
-                    )
+            for entries, _ in groups[:joint_count]:
+                row_weights[entries.start // length] = row_weights[0]
+            first_row = [entries for entries, _ in groups if entries.start < length]
+            for entries, weight in zip(first_row, read_weights(len(first_row)), strict=True):
+                self.positions[entries.start : entries.stop] = [weight] * len(entries)
         else:
-            for entries, _ in groups:
-                weight = stream.read_integer(16)
+            for (entries, _), weight in zip(groups, read_weights(len(groups)), strict=True):
                 for row in range(entries.start // length, ceil_divide(entries.stop, length)):
                     row_weights[row] = weight
         for entries, threshold in groups:

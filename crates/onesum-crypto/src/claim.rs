@@ -25,7 +25,7 @@ use crate::proof::Proof;
 use crate::range::combine_range_rows;
 use crate::simd::dispatch;
 use crate::tile::{RESIDUE_BITS, TILE_LENGTH};
-use crate::words::{RANGE_COUNT, WordLayout};
+use crate::words::{RANGE_COUNT, WordGroup, WordLayout};
 
 /// A sum of [`RANGE_COUNT`] weights of this width fits an `i128`.
 const RANGE_WEIGHT_BITS: u32 = 120;
@@ -34,11 +34,17 @@ const RANGE_WEIGHT_BITS: u32 = 120;
 pub(crate) struct RowClaim {
     pub norm_weight: Scalar,
     /// One term of `c`, for each column.
-    integers: Vec<BiasedInteger>,
+    integers: RowIntegers,
     /// The other term: for each run in the row, these factors times part `pattern_index` of the patterns.
     run_factors: Vec<[Words; 2]>,
     pattern_index: usize,
     blinding_weight: Scalar,
+}
+
+/// The word rows take most of a replica's memory in the largest layouts, so theirs are narrower.
+enum RowIntegers {
+    Biased(Vec<BiasedInteger>),
+    NonNegative(Vec<i128>),
 }
 
 pub(crate) struct Claim {
@@ -71,37 +77,34 @@ impl Claim {
             .append_message(&[cast_slice(&proof.fingerprints)]);
         let mut keystream = transcript.open_stream(0);
         let range_weights = sample_integers(&mut keystream, RANGE_COUNT);
-        let column_integers = weigh_columns(layout, challenges, columns, check_matrix);
+        let mut column_integers = weigh_columns(layout, challenges, columns, check_matrix);
         // An unused column has a random weight and no projection, so it must be zero.
         let unused_weights = sample_integers(
             &mut keystream,
             layout.rows_per_run() * row_length - layout.run_length(),
         );
+        column_integers.extend(unused_weights.iter().map(|weight| bias_integer(*weight, 0)));
         let word_weights = combine_range_rows(
             challenges,
             &range_weights,
-            words.word_row_count() * row_length,
+            words.word_row_count(),
+            row_length,
         );
-        // Only the rows hold these, since a second copy of the largest layout's exceeds a replica's memory.
-        let weights_after_columns = [unused_weights, word_weights, range_weights.clone()];
-        let mut integers = (column_integers.into_iter())
-            .chain(
-                (weights_after_columns.into_iter().flatten()).map(|weight| bias_integer(weight, 0)),
-            )
-            .peekable();
-        let rows = Vec::from_iter(iter::from_fn(move || {
-            integers.peek()?;
-            let mut row = Vec::with_capacity(row_length);
-            row.extend(integers.by_ref().take(row_length));
-            row.resize(row_length, bias_integer(0, 0));
-            Some(RowClaim {
+        let pad_weights = (range_weights.chunks(row_length)).map(|weights| {
+            Vec::from_iter((weights.iter().copied().chain(iter::repeat(0))).take(row_length))
+        });
+        let rows = (column_integers.chunks(row_length))
+            .map(|integers| RowIntegers::Biased(integers.to_vec()))
+            .chain((word_weights.into_iter().chain(pad_weights)).map(RowIntegers::NonNegative))
+            .map(|integers| RowClaim {
                 norm_weight: Scalar::ZERO,
-                integers: row,
+                integers,
                 run_factors: Vec::new(),
                 pattern_index: 0,
                 blinding_weight: Scalar::ZERO,
             })
-        }));
+            .collect();
+        drop(column_integers);
 
         let pad_weight = sample_scalar(&mut keystream);
         let [low, high] = bytemuck::cast(INTEGER_BIAS);
@@ -143,14 +146,15 @@ impl Claim {
 
     /// Returns the `c` of `row`, with the weight of the blinding last.
     pub fn expand_coefficients(&self, row: &RowClaim) -> Vec<Words> {
-        let blinding_weight = to_words(row.blinding_weight);
-        let mut coefficients = Vec::from_iter(
-            row.integers
-                .iter()
-                .copied()
-                .map(convert_biased_integer)
-                .chain([blinding_weight]),
-        );
+        let mut coefficients = match &row.integers {
+            RowIntegers::Biased(integers) => {
+                Vec::from_iter(integers.iter().copied().map(convert_biased_integer))
+            }
+            RowIntegers::NonNegative(integers) => {
+                Vec::from_iter(integers.iter().copied().map(convert_integer))
+            }
+        };
+        coefficients.push(to_words(row.blinding_weight));
         let [first, second] = self.get_pattern_parts(row.pattern_index);
         for (run, factors) in coefficients
             .chunks_mut(self.part_length)
@@ -193,8 +197,14 @@ impl Claim {
         let (mut norm_weight, mut inner_product) = (Scalar::ZERO, Scalar::ZERO);
         for (row, weight) in self.rows.iter().zip(row_weights) {
             norm_weight += weight * row.norm_weight;
+            let integer_product = match &row.integers {
+                RowIntegers::Biased(integers) => multiply_rows(values, integers) - bias_product,
+                RowIntegers::NonNegative(integers) => {
+                    multiply_rows::<2>(values, cast_slice(integers))
+                }
+            };
             inner_product += weight
-                * (multiply_rows(values, &row.integers) - bias_product
+                * (integer_product
                     + multiply_rows(
                         &pattern_products[row.pattern_index],
                         row.run_factors.as_flattened(),
@@ -237,7 +247,7 @@ impl Claim {
         }
     }
 
-    /// Gives each group of words a weight of its own, so that none can use another's threshold.
+    /// Gives each threshold a weight of its own, so that no group can use that of another.
     fn add_norm_weights(&mut self, layout: &Layout, keystream: &mut Keystream) {
         let (words, row_length) = (WordLayout::new(layout), layout.row_length);
         let (rows, groups) = (
@@ -246,8 +256,8 @@ impl Claim {
         );
         if words.rows_per_run > 1 {
             self.column_weights.push((0..row_length, Scalar::ONE));
-            for group in groups {
-                let (weight, entries) = (sample_scalar(keystream), group.list_entries());
+            for (group, weight) in groups.iter().zip(sample_group_weights(&groups, keystream)) {
+                let entries = group.list_entries();
                 rows[entries.start / row_length..entries.end.div_ceil(row_length)]
                     .iter_mut()
                     .for_each(|row| row.norm_weight = weight);
@@ -257,18 +267,32 @@ impl Claim {
         }
         rows.iter_mut()
             .for_each(|row| row.norm_weight = sample_scalar(keystream));
-        let first_row_groups = groups
-            .iter()
-            .take_while(|group| group.words.start < row_length);
-        self.column_weights = first_row_groups
-            .map(|group| (group.list_entries(), sample_scalar(keystream)))
+        let first_row = &groups[..groups.partition_point(|group| group.words.start < row_length)];
+        self.column_weights = (first_row.iter().map(WordGroup::list_entries))
+            .zip(sample_group_weights(first_row, keystream))
             .collect();
-        for (group, (_, column_weight)) in groups.iter().zip(self.column_weights.iter().cycle()) {
-            self.target += rows[group.words.start / row_length].norm_weight
-                * column_weight
+        for group in &groups {
+            let (row_index, column) = (
+                group.words.start / row_length,
+                group.words.start % row_length,
+            );
+            if group.leader_index.is_some() {
+                rows[row_index].norm_weight = rows[0].norm_weight;
+            }
+            let position = first_row.partition_point(|other| other.words.start < column);
+            self.target += rows[row_index].norm_weight
+                * self.column_weights[position].1
                 * Scalar::from(group.threshold);
         }
     }
+}
+
+/// Draws a weight for each of `groups`, and replaces it with that of the group's leader.
+fn sample_group_weights(groups: &[WordGroup], keystream: &mut Keystream) -> Vec<Scalar> {
+    let weights = sample_wide_weights(keystream, groups.len());
+    (groups.iter().enumerate())
+        .map(|(index, group)| weights[group.leader_index.unwrap_or(index)].into())
+        .collect()
 }
 
 fn sample_scalar(keystream: &mut Keystream) -> Scalar {

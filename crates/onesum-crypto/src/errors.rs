@@ -90,7 +90,7 @@ pub enum UpdateError {
         /// [`crate::Layout::scalar_count`].
         maximum: usize,
     },
-    /// The norm of a run exceeds the bound. The run is secret, so the error omits it.
+    /// The norm of a run, or with a joint bound that of the update, exceeds the bound. The run is secret, so the error omits it.
     #[error(
         "the norm of a run exceeds the run_bound of {run_bound}, or that of the scalars their scalar_bound; pass the values to clip_runs, or reduce the scalars"
     )]

@@ -19,6 +19,9 @@ pub(crate) const MAX_LEVEL: u32 = 1 << 28;
 pub(crate) const MAX_SCALAR_COUNT: u32 = 1 << 15;
 pub(crate) const MAX_SCALAR_BOUND: u64 = 1 << 38;
 
+/// Every `b` is below this, which the integer widths of the proof rely on.
+const RUN_BOUND_LIMIT: u64 = 1 << 39;
+
 /// An accepted run has a norm below this many times its bound.
 pub(crate) const SLACK: u64 = 3;
 
@@ -44,7 +47,7 @@ pub enum ValueRange {
     Integers {
         /// From 2 to 32.
         value_bits: u32,
-        /// A bound on the norm of the whole update, if it has one. It is proved for each run.
+        /// A bound on the norm of the whole update, if it has one. See [`Layout::has_joint_bound`].
         norm_bound: Option<u64>,
     },
     /// Clipped and rotated floats, and a run of scalars.
@@ -124,6 +127,7 @@ pub struct Layout {
     pub(crate) values_per_run: usize,
     /// `b`.
     pub(crate) run_bound: u64,
+    pub(crate) has_joint_bound: bool,
     /// `T`, or 0 without the carry code.
     pub(crate) syndrome_length: usize,
     /// `R`.
@@ -225,7 +229,10 @@ impl Layout {
         if values_per_run > degree.coefficient_count() {
             return None;
         }
-        let run_bound = (task.value_range).compute_run_bound(values_per_run.min(task.dimension));
+        let joint_bound = task.find_joint_bound();
+        let run_bound = joint_bound.unwrap_or_else(|| {
+            (task.value_range).compute_run_bound(values_per_run.min(task.dimension))
+        });
         let value_bits = match task.value_range {
             ValueRange::Integers { value_bits, .. } => value_bits,
             _ => (run_bound.max(scalar_bound).ilog2() + 2).min(i32::BITS),
@@ -246,6 +253,7 @@ impl Layout {
             block_count,
             values_per_run,
             run_bound,
+            has_joint_bound: joint_bound.is_some(),
             syndrome_length: 0,
             row_length: MAX_ROW_LENGTH,
         };
@@ -297,6 +305,12 @@ impl Layout {
         self.run_bound
     }
 
+    /// Whether `b` is the task's `norm_bound`, and bounds all runs together. That holds if `norm_bound`
+    /// is below 2^39 and below the norm of the largest update.
+    pub fn has_joint_bound(&self) -> bool {
+        self.has_joint_bound
+    }
+
     /// `b_s`, which replaces `b` in the run of scalars.
     pub fn scalar_bound(&self) -> u64 {
         self.scalar_bound
@@ -313,7 +327,7 @@ impl Layout {
     }
 
     /// `d`, `value_bits`, `n_max`, the scalar runs, `N`, `P`, `L`, `S`, `B`, `c`, `b`, `T`, `R`, the
-    /// scalars and `b_s`. Every other size follows from them.
+    /// scalars and `b_s`. Every other size follows from them and [`Self::has_joint_bound`].
     pub fn list_parameters(&self) -> [u64; 15] {
         let Self {
             shape:
@@ -332,6 +346,7 @@ impl Layout {
             block_count,
             values_per_run,
             run_bound,
+            has_joint_bound: _,
             syndrome_length,
             row_length,
         } = *self;
@@ -456,6 +471,15 @@ impl Layout {
 }
 
 impl TaskShape {
+    /// Returns `norm_bound` if the proof applies it to the whole update.
+    fn find_joint_bound(&self) -> Option<u64> {
+        let ValueRange::Integers { norm_bound, .. } = self.value_range else {
+            return None;
+        };
+        let max_norm = self.value_range.compute_run_bound(self.dimension);
+        norm_bound.filter(|&bound| bound < max_norm.min(RUN_BOUND_LIMIT))
+    }
+
     fn check_ranges(&self) -> Result<(), LayoutError> {
         let value_bits = match self.value_range {
             ValueRange::Integers {
@@ -502,18 +526,16 @@ impl ValueRange {
         }
     }
 
-    /// Returns `b`, which is below 2^39.
+    /// Returns the bound on `value_count` values, without any `norm_bound`.
     fn compute_run_bound(self, value_count: usize) -> u64 {
         let count = value_count as u128;
         // Stochastic rounding adds a variance of at most 1/4.
         let get_squared_norm =
             |level: u32| (count * (4 * u128::from(level).pow(2) + 1)).div_ceil(4);
         match self {
-            Self::Integers {
-                value_bits,
-                norm_bound,
-            } => compute_ceiling_root(count << (2 * value_bits - 2))
-                .min(norm_bound.unwrap_or(u64::MAX)),
+            Self::Integers { value_bits, .. } => {
+                compute_ceiling_root(count << (2 * value_bits - 2))
+            }
             Self::Floats { level, .. } => {
                 (5 * compute_ceiling_root(get_squared_norm(level))).div_ceil(4)
             }

@@ -208,11 +208,15 @@ fn compute_words(
 /// Fills each group up to its threshold, and returns whether none exceeds it.
 pub(crate) fn write_gaps(groups: &[WordGroup], entries: &mut [i64]) -> Choice {
     let mut are_bounded = Choice::from(1);
-    for group in groups {
-        let squared_norm = entries[group.words.clone()]
+    let mut squared_norms = Buffer::<u128>::new(groups.len());
+    for (index, group) in groups.iter().enumerate() {
+        squared_norms[group.leader_index.unwrap_or(index)] += entries[group.words.clone()]
             .iter()
             .map(|word| i128::from(*word).pow(2).cast_unsigned())
-            .sum();
+            .sum::<u128>();
+    }
+    // A group with a leader has a threshold and a sum of 0, and so a gap of zeros.
+    for (group, &squared_norm) in groups.iter().zip(squared_norms.iter()) {
         let is_bounded = !is_less(group.threshold, squared_norm);
         let mut gap =
             group.threshold.wrapping_sub(squared_norm) * u128::from(is_bounded.unwrap_u8());

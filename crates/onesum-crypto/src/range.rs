@@ -64,13 +64,15 @@ pub(crate) fn write_range_values(
     is_hiding
 }
 
-/// Returns `weights^T * M`, for `entry_count` columns.
+/// Returns `weights^T * M`, for each of `row_count` word rows.
 pub(crate) fn combine_range_rows(
     challenges: &Challenges,
     weights: &[i128],
-    entry_count: usize,
-) -> Vec<i128> {
-    let (mut sums, mut columns) = (vec![0; entry_count], vec![[0_u8; BAND_SIZE]; entry_count]);
+    row_count: usize,
+    row_length: usize,
+) -> Vec<Vec<i128>> {
+    let mut columns = vec![[0_u8; BAND_SIZE]; row_length];
+    let mut rows = Vec::from_iter((0..row_count).map(|_| vec![0; row_length]));
     let mut tables = [[0_i128; 256]; BAND_SIZE];
     for (band_index, weights) in weights.chunks(BAND_LENGTH).enumerate() {
         for (table, weights) in tables.iter_mut().zip(weights.chunks(8)) {
@@ -78,13 +80,16 @@ pub(crate) fn combine_range_rows(
                 table[byte] = table[byte & (byte - 1)] + weights[byte.trailing_zeros() as usize];
             }
         }
-        challenges.open_range_band(band_index).fill(&mut columns);
-        for (sum, bytes) in sums.iter_mut().zip(&columns) {
-            *sum = tables
-                .iter()
-                .zip(bytes)
-                .fold(*sum, |sum, (table, byte)| sum + table[usize::from(*byte)]);
+        let mut band = challenges.open_range_band(band_index);
+        for sums in &mut rows {
+            band.fill(&mut columns);
+            for (sum, bytes) in sums.iter_mut().zip(&columns) {
+                *sum = tables
+                    .iter()
+                    .zip(bytes)
+                    .fold(*sum, |sum, (table, byte)| sum + table[usize::from(*byte)]);
+            }
         }
     }
-    sums
+    rows
 }

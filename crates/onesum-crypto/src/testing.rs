@@ -111,6 +111,23 @@ impl Fault {
     }
 }
 
+/// Commits to `values` as a hostile device does: they may exceed `value_bits` and every norm bound.
+pub fn commit_unchecked<'a>(table: &'a CommitmentTable, values: &'a [i32]) -> CommittedUpdate<'a> {
+    let mut layout = table.layout;
+    layout.shape.value_bits = i32::BITS;
+    let mut runs = Vec::from_iter(values.chunks(layout.values_per_run));
+    runs.resize(layout.run_count(), &[]);
+    let wide_table = CommitmentTable::get_shared(&layout);
+    let wide =
+        CommittedUpdate::from_runs(Executor::CurrentThread, &wide_table, runs.clone(), &[0; 32]);
+    CommittedUpdate {
+        table,
+        runs,
+        points: wide.points,
+        digests: wide.digests,
+    }
+}
+
 /// The first [`UploadAttempt`], with `fault` if that concerns an envelope.
 ///
 /// # Panics

@@ -224,6 +224,8 @@ impl<'a> CommittedUpdate<'a> {
     /// For load generators: takes each packed run `g` from `pool[choose_index(g)]`, with no group
     /// operation and no copy of a value.
     ///
+    /// With a joint bound, the caller must ensure that every such combination is within it.
+    ///
     /// # Panics
     ///
     /// If an index is outside `pool`, or the updates have different layouts.
@@ -320,8 +322,13 @@ fn split_update<'a>(
     let mut runs = Vec::from_iter(values.chunks(layout.values_per_run));
     runs.resize(layout.run_count() - layout.scalar_run_count, &[]);
     runs.resize(layout.run_count(), scalars);
+    let bounded_parts = if layout.has_joint_bound {
+        &[values][..]
+    } else {
+        &runs
+    };
     let is_excessive =
-        (runs.iter().enumerate()).fold(Choice::from(0), |is_excessive, (index, run)| {
+        (bounded_parts.iter().enumerate()).fold(Choice::from(0), |is_excessive, (index, run)| {
             is_excessive
                 | is_less(
                     u128::from(layout.get_run_bound(index)).pow(2),

@@ -3,6 +3,9 @@
 //! A run's words are `Pi * x` and its gap, and with the carry code `C * x` and its gap. A row holds
 //! whole runs, or each group has whole rows. So a group's norm weight is the product of one weight
 //! for its row and one for its columns.
+//!
+//! With a joint bound, the groups of all runs of values have the weights and the thresholds of the
+//! first run. All positions of a row then have equal weights, so each run of noise has its own row.
 
 use std::ops::Range;
 
@@ -25,6 +28,8 @@ pub(crate) struct WordGroup {
     /// The indexes among the entries of the word rows, without the gap.
     pub words: Range<usize>,
     pub threshold: u128,
+    /// The earlier group whose weight, threshold and gap this one shares. Its own threshold is then 0.
+    pub leader_index: Option<usize>,
 }
 
 impl WordGroup {
@@ -70,10 +75,8 @@ impl<'a> WordLayout<'a> {
     }
 
     pub fn word_row_count(&self) -> usize {
-        self.layout
-            .projected_run_count()
-            .div_ceil(self.runs_per_row)
-            * self.rows_per_run
+        self.locate_run(self.layout.projected_run_count() - 1) / self.layout.row_length
+            + self.rows_per_run
     }
 
     /// The word rows, and the rows of range pads.
@@ -90,8 +93,15 @@ impl<'a> WordLayout<'a> {
 
     /// Returns the index of a run's first word among the entries of the word rows.
     pub fn locate_run(&self, run_index: usize) -> usize {
-        run_index / self.runs_per_row * self.rows_per_run * self.layout.row_length
-            + run_index % self.runs_per_row * self.stride
+        let run_count = self.layout.run_count();
+        let position = match run_index.checked_sub(run_count) {
+            Some(block_index) if self.layout.has_joint_bound => {
+                (run_count.div_ceil(self.runs_per_row) + block_index) * self.runs_per_row
+            }
+            _ => run_index,
+        };
+        position / self.runs_per_row * self.rows_per_run * self.layout.row_length
+            + position % self.runs_per_row * self.stride
     }
 
     /// Lists the groups of every run. The noise has no syndrome, so its check words must be zero.
@@ -99,10 +109,16 @@ impl<'a> WordLayout<'a> {
         let (layout, mut groups) = (self.layout, Vec::new());
         for run_index in 0..layout.projected_run_count() {
             let (start, is_noise) = (self.locate_run(run_index), run_index >= layout.run_count());
-            let squared_bound = u128::from(layout.get_run_bound(run_index)).pow(2);
+            let is_follower = layout.has_joint_bound && !is_noise && run_index > 0;
+            let squared_bound = if is_follower {
+                0
+            } else {
+                u128::from(layout.get_run_bound(run_index)).pow(2)
+            };
             groups.push(WordGroup {
                 words: start..start + PROJECTION_LENGTH,
                 threshold: PROJECTION_THRESHOLD * squared_bound,
+                leader_index: is_follower.then_some(0),
             });
             if layout.syndrome_length > 0 {
                 let start = start + self.check_offset;
@@ -114,6 +130,7 @@ impl<'a> WordLayout<'a> {
                 groups.push(WordGroup {
                     words: start..start + CHECK_WORD_COUNT,
                     threshold,
+                    leader_index: is_follower.then_some(1),
                 });
             }
         }

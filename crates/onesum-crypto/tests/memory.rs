@@ -116,4 +116,24 @@ fn each_role_stays_within_its_memory() {
     run_within("a full check", 20_000_000, || {
         verify_result(&layout, &result.certified, &result.bytes).unwrap()
     });
+    check_largest_claim();
+}
+
+/// A joint bound has the most word rows. A replica has room for 16 bytes for each of their entries.
+fn check_largest_claim() {
+    let task = TaskShape {
+        dimension: MAX_DIMENSION,
+        max_clients: MAX_CLIENTS,
+        value_range: ValueRange::Integers {
+            value_bits: 32,
+            norm_bound: Some((1 << 39) - 1),
+        },
+    };
+    let layout = Layout::new(&task, &LayoutOptions::default()).unwrap();
+    let round = RoundParameters::new(&layout, 6, &[1; 32], &[2; 32]).unwrap();
+    let proof = ExpandedProof::new(testing::prepare_dropout(&round, b"").1);
+    let mut verifier = BatchVerifier::new(&round).unwrap();
+    run_within("the largest proof", 14_000_000, || {
+        verifier.add_proof(&proof)
+    });
 }

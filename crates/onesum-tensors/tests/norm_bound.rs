@@ -135,9 +135,8 @@ fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
         } = *schema.parameters();
         let max_norm = (CLIP * (float_count as f64).sqrt()).min(clip_norm.unwrap_or(f64::MAX));
         let task = build_task(&schema, 65_535);
-        // A task of integers bounds each run as if it held the whole update.
         let factor = match task.parameters().norm_bound {
-            Some(_) => 6.2 * (task.layout().run_count() as f64).sqrt(),
+            Some(_) => 6.2,
             None => 8.0,
         };
         let weight_direction = encode_update(&schema, &vec![0.0; float_count], 0, max_weight);

@@ -194,6 +194,16 @@ impl Fixture {
         fixture
     }
 
+    /// The same layout, in which `NORM_BOUND` applies to all runs together.
+    pub fn to_joint(&self) -> Self {
+        let layout = Layout {
+            has_joint_bound: true,
+            ..self.layout
+        };
+        Self::with_layout(&layout, 4, 6)
+    }
+
+    /// Each run has the bound `NORM_BOUND`, which is far below `value_bits`, so that tests can exceed it.
     fn with_norm_bound(dimension: usize, row_length: usize) -> Self {
         let value_range = ValueRange::Integers {
             value_bits: 20,
@@ -204,11 +214,11 @@ impl Fixture {
             max_clients: 40_000,
             value_range,
         };
-        Self::with_layout(
-            &create_layout(&task, Degree::N16384, true, Some(row_length)),
-            4,
-            7,
-        )
+        let layout = Layout {
+            has_joint_bound: false,
+            ..create_layout(&task, Degree::N16384, true, Some(row_length))
+        };
+        Self::with_layout(&layout, 4, 7)
     }
 
     pub fn with_layout(layout: &Layout, seed_count: usize, sampled_bits: u32) -> Self {

@@ -4,6 +4,7 @@ mod batches;
 mod clipping;
 mod faults;
 mod harness;
+mod joint_bounds;
 mod layouts;
 mod links;
 mod proofs;

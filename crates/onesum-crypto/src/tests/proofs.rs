@@ -18,7 +18,7 @@ fn list_fixtures() -> [Fixture; 2] {
     [Fixture::new(), Fixture::with_short_rows()]
 }
 
-fn sum_squares(words: &[i64]) -> u128 {
+pub fn sum_squares(words: &[i64]) -> u128 {
     words
         .iter()
         .map(|word| u128::from(word.unsigned_abs()).pow(2))
@@ -62,6 +62,7 @@ fn a_run_cannot_use_the_threshold_of_another_run_or_of_its_check_words() {
                     let reduced = WordGroup {
                         words: donor.words.clone(),
                         threshold: donor.threshold - excess,
+                        leader_index: None,
                     };
                     assert!(bool::from(write_gaps(&[reduced], entries)));
                     assert_eq!(

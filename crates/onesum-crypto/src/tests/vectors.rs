@@ -99,6 +99,11 @@ fn known_answers_are_unchanged() {
             11,
         ),
         (
+            json!({"dimension": 400_000, "max_clients": 40_000, "value_bits": 32, "norm_bound": 1_u64 << 36}),
+            4,
+            20,
+        ),
+        (
             json!({"dimension": 4000, "max_clients": 40_000, "value_bits": 32}),
             4,
             20,

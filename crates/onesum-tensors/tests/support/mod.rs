@@ -27,9 +27,12 @@ pub fn build_task(schema: &Schema, max_clients: u32) -> Task {
     fixture.trust.task
 }
 
-/// Lists the range of each run in an update, with its bound.
+/// Lists each range of an update that has a bound of its own, with that bound.
 pub fn list_runs(layout: &Layout) -> Vec<(std::ops::Range<usize>, u64)> {
-    let (dimension, length) = (layout.dimension(), layout.values_per_run());
+    let (dimension, length) = match layout.has_joint_bound() {
+        true => (layout.dimension(), layout.dimension()),
+        false => (layout.dimension(), layout.values_per_run()),
+    };
     let runs = (0..dimension)
         .step_by(length)
         .map(|start| (start..dimension.min(start + length), layout.run_bound()));
