@@ -14,7 +14,7 @@ use onesum_protocol::{
 };
 
 use super::accumulators::AccumulatorCache;
-use super::release::{check_outcome, check_release};
+use super::release::{check_member_count, check_outcome, check_release};
 use super::tasks::TaskTable;
 use super::{RATCHET_SOURCE_CONTEXT, Replica};
 use crate::message::{Refusal, Reply};
@@ -267,7 +267,12 @@ impl Host for LogHost<'_> {
         };
         let accumulator = (self.accumulators).get((descriptor.task_id(), descriptor.round));
         let task = self.tasks.get_task(descriptor);
-        self.record_refusal(task.and_then(|task| check_release(task, accumulator, release)))
+        // Every quorum has two indexes with seeds. If those without refused, it would need all four.
+        let has_seeds = self.attestation.statement.replica_index < descriptor.seed_count;
+        self.record_refusal(task.and_then(|task| match has_seeds {
+            true => check_release(task, accumulator, release),
+            false => check_member_count(task, release.members),
+        }))
     }
 
     fn check_outcome(&self, outcome: &Outcome, release: Option<&Release>) -> Result<(), String> {

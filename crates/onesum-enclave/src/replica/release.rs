@@ -57,6 +57,12 @@ pub(super) fn check_release(
     })
 }
 
+/// Checks that `task` may release as many as `members`.
+pub(super) fn check_member_count(task: &Task, members: MemberSet) -> Result<(), Refusal> {
+    (task.is_releasable(members.count).then_some(()))
+        .ok_or_else(|| Refusal::from_member_count(members.count, task))
+}
+
 /// Checks that the verdict agrees with the member count, and with the model of a released set.
 ///
 /// It needs no entries, so a replica can vote straight after a restart, and after the ledger is lost.
@@ -84,9 +90,7 @@ fn read_releasable<T>(
     members: MemberSet,
     read_sums: impl FnOnce(&Accumulator) -> Result<T, Refusal>,
 ) -> Result<T, Refusal> {
-    if !task.is_releasable(members.count) {
-        return Err(Refusal::from_member_count(members.count, task));
-    }
+    check_member_count(task, members)?;
     let guard = accumulator.map(SharedAccumulator::lock_sums);
     match guard.as_deref().and_then(Option::as_ref) {
         Some(sums) if sums.to_set() == members => read_sums(sums),

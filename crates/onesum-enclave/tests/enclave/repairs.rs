@@ -2,7 +2,7 @@
 
 use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request};
 use onesum_protocol::{
-    CertifiedBatch, Envelope, MemberSet, MemberView, Round, RoundKey, UploadRejection,
+    CertifiedBatch, Envelope, MemberSet, MemberView, Release, Round, RoundKey, UploadRejection,
 };
 
 use crate::common::*;
@@ -194,6 +194,43 @@ fn replica_that_a_growth_added_gets_no_seed_of_an_open_round() {
         matches!(refusal, Refusal::UntrustedRecipient(_)),
         "{refusal}"
     );
+}
+
+/// Six replicas have a quorum of four, which such a round would otherwise reach only with all four holders.
+#[test]
+fn round_from_before_a_growth_is_released_without_one_holder_of_its_seeds() {
+    let mut deployment = FOUR.clone();
+    change_replicas(&mut deployment, &[4, 5]);
+    let members = MEMBERS.get_set(1_000);
+    for replica in &mut deployment.replicas[1..4] {
+        MEMBERS.feed_replica(replica, 0..1_000);
+    }
+    let release = describe_release(&deployment.replicas[1], ROUND, members);
+    let list_voters = |release| {
+        let request = build_vote_request(&deployment, build_release_command(Some(release)));
+        let is_voter =
+            |&index: &usize| is_accepted(&send_request(&deployment.replicas[index], &request));
+        Vec::from_iter((0..6).filter(is_voter))
+    };
+    assert_eq!(list_voters(release), [1, 2, 3, 4, 5]);
+    // These two and one hostile replica are no quorum.
+    let row_sums_digest = Default::default();
+    assert_eq!(
+        list_voters(Release {
+            row_sums_digest,
+            ..release
+        }),
+        [4, 5]
+    );
+    let members = MEMBERS.get_set(999);
+    assert_eq!(list_voters(Release { members, ..release }), [0_usize; 0]);
+
+    deployment.decide_command(build_release_command(Some(release)));
+    let reply = send_request(
+        &deployment.replicas[1],
+        &build_key_request(&deployment, ROUND),
+    );
+    assert!(matches!(reply, Reply::Key { .. }), "{reply:?}");
 }
 
 fn get_round_key(deployment: &Deployment, replica_index: usize) -> RoundKey {

@@ -117,10 +117,10 @@ async fn four_replicas_grow_to_six_under_load_and_then_survive_the_loss_of_two()
     // The quorum now needs a new replica, and the round's four seeds still tolerate one loss.
     let kill_replica = async |service: &mut Service| service.kill_nodes(&ENCLAVES[..1]);
     (service.upload_third_during(&client, &mut cohort, kill_replica)).await;
-    let start_replica = async |service: &mut Service| service.start_nodes().await;
-    (service.upload_third_during(&client, &mut cohort, start_replica)).await;
+    (service.upload_third_during(&client, &mut cohort, async |_: &mut Service| ())).await;
     service.run_operator_command("close 1");
     cohort.assert_published(&client).await;
+    service.start_nodes().await;
 
     for round in 2..=DESCRIPTOR_LOOKAHEAD {
         service.run_operator_command(&format!("close {round}"));
