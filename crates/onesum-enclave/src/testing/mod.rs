@@ -2,6 +2,7 @@
 //!
 //! Every value here is `Clone`, so a test can branch at any step. Failures panic.
 
+mod extraction;
 mod replica;
 
 use onesum_log::{
@@ -14,6 +15,7 @@ use onesum_protocol::{
     SigningKey, Task, TaskId, TaskParameters, Version, Vote, legacy,
 };
 
+pub use self::extraction::extract_secrets;
 pub use self::replica::{MemoryPlatform, TestReplica};
 use crate::message::{EpochId, Reply, Request, Role};
 use crate::{Secret, StoredState};

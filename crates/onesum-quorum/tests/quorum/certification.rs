@@ -1,11 +1,12 @@
 //! Batches with faulty uploads, at replicas that are honest, down or lying.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_enclave::message::{Reply, Request};
 use onesum_protocol::testing::Fault;
-use onesum_protocol::{Round, UploadPrefix, UploadRejection};
+use onesum_protocol::{Digest, Round, UploadPrefix, UploadRejection};
 use onesum_quorum::testing::{ReplicaFault, TestReplicas};
 use onesum_quorum::{BatchRejection, Quorum, StoredBatch};
 use tokio::time::Instant;
@@ -210,6 +211,90 @@ async fn upload_that_one_replica_can_open_is_sent_back_and_delays_no_other() {
             "{:?}",
             start.elapsed()
         );
+    }
+}
+
+/// Each hostile upload seals to any subset of the replicas, and may also have a fault.
+#[tokio::test(start_paused = true)]
+async fn no_mix_of_hostile_uploads_and_one_faulty_replica_excludes_an_honest_upload() {
+    for replica_count in [4, 6] {
+        let (enclave, _, round) = start_round_with(replica_count).await;
+        let (fixture, foreign_round) = (&enclave.fixture, enclave.fixture.derive_round(ROUND));
+        let draw_bytes = |index: u64| Digest::hash_in_context("test", &index).0;
+        let prepare_hostile = |index| {
+            let [subset, fault_index, seed_index, ..] = draw_bytes(index).map(usize::from);
+            let keys = (0..replica_count).map(|index| {
+                [&round, &foreign_round][subset >> index & 1].round_keys()[index].clone()
+            });
+            let (sealed, seed_index) = (
+                round.clone().with_round_keys(keys.collect()),
+                seed_index % replica_count,
+            );
+            let submission = match fault_index % 4 {
+                0 => fixture.prepare(&sealed, index, &[1]),
+                1 => fixture.prepare_faulty(&sealed, index, &[1], Fault::WrongOpening),
+                2 => fixture.prepare_faulty(
+                    &sealed,
+                    index,
+                    &[1],
+                    Fault::WrongBlinding { seed_index },
+                ),
+                _ => fixture.prepare_faulty(
+                    &sealed,
+                    index,
+                    &[1],
+                    Fault::WrongLinkShare { seed_index },
+                ),
+            };
+            (
+                fixture.parse_prefix(&round, &submission),
+                fault_index % 4 == 0,
+            )
+        };
+        let hostile = Vec::from_iter((1..65).map(prepare_hostile));
+        let honest = prepare_uploads(&enclave, &round, &[None]).remove(0);
+        for case_index in 0..40 {
+            let [faulty_index, mode, size, offset, ..] = draw_bytes(case_index).map(usize::from);
+            let (faulty, mode) = (&enclave.replicas[faulty_index % replica_count], mode % 10);
+            faulty.set_fault(ReplicaFault::ALL.get(mode).copied());
+            faulty.set_paused(mode == 8);
+            let links = enclave.to_links().into_iter().zip(0..);
+            let quorum = match mode {
+                7 => connect_without(&enclave, &enclave.replicas, faulty_index % replica_count),
+                _ => connect_links(
+                    &enclave,
+                    links.map(|(link, index)| jitter_link(link, [case_index as u32, index, 0])),
+                ),
+            };
+            let selected = &hostile[offset % 33..][..size % 31 + 1];
+            let mut uploads = vec![honest.clone()];
+            uploads.extend(selected.iter().map(|(upload, _)| upload.clone()));
+            let context =
+                format!("replica_count {replica_count}, case_index {case_index}, mode {mode}");
+            let start = Instant::now();
+            let certification = quorum
+                .certify_batch(&round, &uploads)
+                .await
+                .expect(&context);
+            assert!(
+                start.elapsed() < Duration::from_secs(5),
+                "{context}: {:?}",
+                start.elapsed()
+            );
+            let rejections = BTreeMap::from_iter(certification.rejections);
+            assert_eq!(rejections.get(&0), None, "{context}");
+            for (index, (_, is_valid)) in (1..).zip(selected) {
+                assert!(*is_valid || rejections.contains_key(&index), "{context}");
+            }
+            certification
+                .batch
+                .unwrap()
+                .certified
+                .verify(&round)
+                .unwrap();
+            faulty.set_fault(None);
+            faulty.set_paused(false);
+        }
     }
 }
 

@@ -131,7 +131,7 @@ impl Service {
         Quorum::connect(trust, &access.enclave_urls, &access.internal_tls).unwrap()
     }
 
-    fn read_access(&self) -> ClusterAccess {
+    pub fn read_access(&self) -> ClusterAccess {
         read_cluster_access(&self.cluster.get_config_path(AGGREGATORS[0])).unwrap()
     }
 

@@ -9,6 +9,7 @@ mod browser;
 #[path = "../support/cache.rs"]
 mod cache;
 mod client_verdicts;
+mod collusion;
 mod copies;
 mod crashes;
 mod harness;

@@ -6,9 +6,13 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
+use onesum_crypto::CommitmentTable;
+use onesum_crypto::testing::commit_unchecked;
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
+use onesum_protocol::testing::write_upload;
 use onesum_protocol::{
-    Device, Hashable, MAX_BATCH_SIZE, Receipt, Release, Round, Trust, UploadPrefix,
+    Device, Hashable, MAX_BATCH_SIZE, Receipt, Release, Round, Submission, Trust, UploadPrefix,
+    generate_secret,
 };
 use onesum_quorum::testing::MemoryBatches;
 use onesum_quorum::{Quorum, QuorumError, StoredBatch};
@@ -40,18 +44,44 @@ pub fn prepare_phones(round: &Round, devices: &[Device]) -> Vec<Arc<Phone>> {
     devices.par_iter().enumerate().map(prepare).collect()
 }
 
+/// Prepares the upload of a hostile device, which neither clips `update` nor checks its range.
+pub fn prepare_unchecked_phone(round: &Round, device: &Device, update: Vec<i32>) -> Arc<Phone> {
+    let table = CommitmentTable::get_shared(round.task().layout());
+    let (committed, mut body) = (
+        commit_unchecked(&table, &update),
+        vec![0; round.upload_size()],
+    );
+    let submission = Submission {
+        entry: write_upload(
+            round,
+            device,
+            &committed,
+            &generate_secret(),
+            None,
+            &mut body,
+        ),
+        body,
+        is_clipped: false,
+    };
+    let upload = PreparedUpload::from_submission(round, submission);
+    Arc::new(Phone { update, upload })
+}
+
+impl Phone {
+    pub fn parse_prefix(&self, round: &Round) -> UploadPrefix {
+        let PreparedUpload { ticket, body, .. } = &self.upload;
+        UploadPrefix::parse(round, &ticket.entry, &body[..round.body_offset()]).unwrap()
+    }
+}
+
 /// Has the replicas certify the uploads of `phones`, as an aggregator does.
 pub async fn certify_phones(
     quorum: &Quorum,
     round: &Round,
     phones: &[Arc<Phone>],
 ) -> Vec<StoredBatch> {
-    let parse_prefix = |phone: &Arc<Phone>| {
-        let PreparedUpload { ticket, body, .. } = &phone.upload;
-        UploadPrefix::parse(round, &ticket.entry, &body[..round.body_offset()]).unwrap()
-    };
     let certifications = phones.chunks(MAX_BATCH_SIZE).map(async |phones| {
-        let prefixes = Vec::from_iter(phones.iter().map(parse_prefix));
+        let prefixes = Vec::from_iter(phones.iter().map(|phone| phone.parse_prefix(round)));
         let certification = quorum.certify_batch(round, &prefixes).await.unwrap();
         assert!(certification.rejections.is_empty());
         certification.batch.unwrap()

@@ -8,6 +8,7 @@ mod release_0_2;
 mod release_0_3;
 mod release_0_4;
 mod release_0_4_early;
+mod wide_sums;
 
 use std::collections::BTreeMap;
 use std::fs;
