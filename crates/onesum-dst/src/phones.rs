@@ -227,6 +227,13 @@ impl Phones {
             None => AttemptResult::DroppedOut,
             Some(Ok(_)) => AttemptResult::Receipted(self.cluster.clock.read()),
             Some(Err(ClientError::RoundPassed { .. })) => AttemptResult::MissedRound,
+            // It had to prepare another upload, and the round had meanwhile ended with an unknown member list.
+            Some(Err(ClientError::UpdateReused { receipt: None, .. }))
+                if self.cluster.rollbacks.may_have_lost_log(round.number())
+                    && self.count_stale_keys(round) > 1 =>
+            {
+                AttemptResult::DroppedOut
+            }
             // No node can give a verdict in a round whose member list a rollback has removed.
             Some(Err(error))
                 if error.code() == Some(ErrorCode::OutcomeLost)

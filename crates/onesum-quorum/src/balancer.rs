@@ -28,6 +28,16 @@ const MAX_SLOT_WAIT: Duration = Duration::from_millis(2_500);
 /// and none of its uploads has a verdict before the last.
 const TARGET_BATCH_LATENCY: Duration = Duration::from_millis(600);
 
+/// An older reply says nothing about a burst that begins now.
+const MAX_REPLY_AGE: Duration = Duration::from_millis(200);
+
+/// The active batches take a verifier at most this long in all, unless they are only two. A batch that
+/// needs a second call passes their queue again.
+const MAX_ACTIVE_WORK: Duration = Duration::from_secs(2);
+
+/// The uploads of a burst that are active before a reply has shown the replicas' speed.
+const INITIAL_UPLOAD_COUNT: u32 = 24;
+
 /// A batch costs a verifier as much as one more upload, so smaller ones would waste over a ninth of its time.
 const MIN_LIMITED_BATCH_SIZE: usize = 8;
 
@@ -58,8 +68,8 @@ struct BalancerState {
     verifier_latency: Duration,
     /// The same for each upload, without the round trips. It follows a rise at once.
     upload_latency: Duration,
-    /// The uploads in the last verifier's reply.
-    answered_size: usize,
+    /// The uploads in the last verifier's reply, and its time.
+    last_reply: Option<(usize, Instant)>,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
     /// By replica index.
@@ -107,7 +117,7 @@ impl Balancer {
                 active_limit: MAX_ACTIVE_BATCHES,
                 verifier_latency: Duration::ZERO,
                 upload_latency: Duration::ZERO,
-                answered_size: 0,
+                last_reply: None,
                 batch_count: 0,
                 replicas: vec![ReplicaLoad::default(); replica_count],
             }),
@@ -115,12 +125,20 @@ impl Balancer {
     }
 
     /// Waits until a batch may start. Returns its slots, and its number for [`Quorum::rank_replica`].
-    pub async fn start_batch(&self) -> (Option<SemaphorePermit<'_>>, usize) {
+    pub async fn start_batch(&self, upload_count: usize) -> (Option<SemaphorePermit<'_>>, usize) {
         self.waiting_count.fetch_add(1, Ordering::Relaxed);
         let _guard = Guard(|| _ = self.waiting_count.fetch_sub(1, Ordering::Relaxed));
-        let slots = match timeout(MAX_SLOT_WAIT, self.wait_in_queue(&self.slot_queue)).await {
+        let slots = match timeout(
+            MAX_SLOT_WAIT,
+            self.wait_in_queue(&self.slot_queue, upload_count),
+        )
+        .await
+        {
             Ok(slots) => slots,
-            Err(_) => self.wait_in_queue(&self.late_slot_queue).await,
+            Err(_) => {
+                self.wait_in_queue(&self.late_slot_queue, upload_count)
+                    .await
+            }
         };
         let mut state = self.state.lock();
         state.batch_count = state.batch_count.wrapping_add(1);
@@ -145,7 +163,7 @@ impl Balancer {
         let mut state = self.state.lock();
         let upload_latency = latency.saturating_sub(round_trip) / upload_count as u32;
         state.upload_latency = upload_latency.max((3 * state.upload_latency + upload_latency) / 4);
-        state.answered_size = upload_count;
+        state.last_reply = Some((upload_count, Instant::now()));
         state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
         if latency > round_trip + MAX_UNQUEUED_LATENCY {
             state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);
@@ -158,8 +176,9 @@ impl Balancer {
     pub fn get_batch_limit(&self) -> usize {
         let state = self.state.lock();
         let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
+
         upload_count
-            .min(2 * state.answered_size)
+            .min(2 * state.get_recent_size().unwrap_or(0))
             .max(MIN_LIMITED_BATCH_SIZE)
     }
 
@@ -172,10 +191,28 @@ impl Balancer {
         *end = (*end).max(Some(Instant::now() + cooldown));
     }
 
-    async fn wait_in_queue(&self, queue: &tokio::sync::Mutex<()>) -> Option<SemaphorePermit<'_>> {
+    async fn wait_in_queue(
+        &self,
+        queue: &tokio::sync::Mutex<()>,
+        upload_count: usize,
+    ) -> Option<SemaphorePermit<'_>> {
         // The first in line decides, on the latest reply.
         let _turn = queue.lock().await;
-        let slot_count = MAX_ACTIVE_BATCHES.div_ceil(self.state.lock().active_limit);
+        let slot_count = {
+            let state = self.state.lock();
+            let upload_latency = match state.get_recent_size() {
+                Some(_) => state.upload_latency,
+                None => state
+                    .upload_latency
+                    .max(MAX_ACTIVE_WORK / INITIAL_UPLOAD_COUNT),
+            };
+            let work_share =
+                (upload_latency * upload_count as u32).div_duration_f64(MAX_ACTIVE_WORK);
+            let work_slot_count = (work_share.min(0.5) * MAX_ACTIVE_BATCHES as f64) as usize;
+            MAX_ACTIVE_BATCHES
+                .div_ceil(state.active_limit)
+                .max(work_slot_count)
+        };
         self.active_slots.acquire_many(slot_count as u32).await.ok()
     }
 }
@@ -220,6 +257,14 @@ impl Quorum {
             rotated_index: (batch_number % replica_count + usize::from(replica_index))
                 % replica_count,
         }
+    }
+}
+
+impl BalancerState {
+    /// Returns the uploads in the last verifier's reply, if that is recent.
+    fn get_recent_size(&self) -> Option<usize> {
+        let (upload_count, replied_at) = self.last_reply?;
+        (replied_at.elapsed() <= MAX_REPLY_AGE).then_some(upload_count)
     }
 }
 

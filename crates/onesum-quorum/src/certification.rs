@@ -115,7 +115,7 @@ impl Quorum {
             "uploads exceeds MAX_BATCH_SIZE"
         );
         let certify = async {
-            let (_slots, batch_number) = self.0.balancer.start_batch().await;
+            let (_slots, batch_number) = self.0.balancer.start_batch(uploads.len()).await;
             self.load_state().await?;
             let signer_count = round.seed_count().min(self.replica_set().replica_count());
             let certifier = Certifier {

@@ -54,9 +54,9 @@ impl Certifier<'_> {
     /// another. So batches are full when the replicas are the bottleneck.
     async fn wait_for_batch(&self, last_started_at: Option<Instant>) -> Vec<QueuedUpload> {
         let (interval, now) = (self.pacing.batching_interval, Instant::now());
-        let full_count = (self.quorum.get_max_batch_size()).min(self.pacing.get_batch_limit());
         let mut deadline = last_started_at.map_or(now, |time| time + interval);
         self.queue.wait_for_validated(1).await;
+        let full_count = (self.quorum.get_max_batch_size()).min(self.pacing.get_batch_limit());
         while (timeout_at(deadline, self.queue.wait_for_validated(full_count)).await).is_err()
             && self.quorum.count_waiting_batches() > 0
         {
