@@ -80,7 +80,12 @@ impl Admin {
         }
         let copy = async {
             let anchor = marks.trust.file().to_anchor()?;
-            for state in read_archived_states(self.get_blobs(), &anchor).await? {
+            let archived_states = match read_archived_states(self.get_blobs(), &anchor).await {
+                // A quorum of replicas has just given the ledger its state.
+                Err(_) if replica_error.is_none() => Vec::new(),
+                result => result?,
+            };
+            for state in archived_states {
                 store_log_state(self.get_ledger(), state.certified()).await?;
             }
             let report = match &mut backup {

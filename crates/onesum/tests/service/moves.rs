@@ -84,7 +84,9 @@ impl Hosts {
             let mut command = self
                 .workspace
                 .build_command(&format!("{command} {CONFIG_ARGUMENT}"));
-            command.output().unwrap().status.success()
+            let output = command.output().unwrap();
+            eprint!("{}", String::from_utf8_lossy(&output.stderr));
+            output.status.success()
         });
     }
 
@@ -158,7 +160,7 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
     host.start("aggregator-2").unwrap();
     hosts.run_operator_command("close 1");
     cohort.assert_published(&hosts.build_client()).await;
-    hosts.run_operator_command("backup ../../saved");
+    hosts.run_operator_command("backup saved");
 
     // Every machine is lost. The new ones get the hosts' directories without their data.
     for name in Hosts::list_names() {
@@ -175,7 +177,7 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
     hosts.set_addresses();
     hosts.start_nodes();
     hosts.run_operator_command("format");
-    hosts.run_operator_command("restore ../../saved");
+    hosts.run_operator_command("restore saved");
     let (mut recovery, lines) = hosts.start_command("recover task");
     for (name, host) in &hosts.running {
         for node in host
@@ -196,7 +198,7 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
         }
     }
     assert!(recovery.0.wait().unwrap().success());
-    hosts.run_operator_command("restore ../../saved");
+    hosts.run_operator_command("restore saved");
     let client = hosts.build_client();
     wait_until_async("the recovered round is open", async || {
         (client.fetch_open_round().await)
