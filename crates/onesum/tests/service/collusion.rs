@@ -1,7 +1,7 @@
 //! A hostile aggregator with a credential, and with the platform secret and the state of replica 0.
 
-use std::fs;
 use std::sync::Arc;
+use std::{fs, slice};
 
 use onesum_cluster::{Backend, InitOptions, layout};
 use onesum_crypto::{MaskedSum, ReplicaSum, RowSums, UnmaskError, verify_result};
@@ -138,7 +138,7 @@ async fn no_offset_above_the_bound_of_one_member_enters_a_verified_sum() {
     );
     let oversized = prepare_phone(0, 3 * NORM_BOUND, layout.dimension());
     let upload = oversized.parse_prefix(round);
-    let certification = quorum.certify_batch(round, &[upload.clone()]).await;
+    let certification = quorum.certify_batch(round, slice::from_ref(&upload)).await;
     assert_eq!(
         certification.unwrap().rejections,
         [(0, BatchRejection::Proof)]
@@ -328,7 +328,11 @@ async fn secrets_of_one_replica_unmask_no_update_and_those_of_two_do() {
 
     let row_sums = RowSums::from_bytes(parameters.layout(), upload.proof().row_commitments());
     let (masked_sum, row_sums) = (sum_bodies(round, &victim), row_sums.unwrap());
-    assert!(masked_sum.unmask(&[own_sum.clone()], 1, &row_sums).is_err());
+    assert!(
+        masked_sum
+            .unmask(slice::from_ref(&own_sum), 1, &row_sums)
+            .is_err()
+    );
     let second_sum = sum_seeds(&get_view(1), 1, &service.steal_replica(1, round).round_key);
     let result = masked_sum
         .unmask(&[own_sum, second_sum.unwrap()], 1, &row_sums)
