@@ -3,6 +3,7 @@
 //! A client of these schemes sends one message, so a dropout costs the server nothing and only the
 //! survivors are run. Times are CPU time on one thread, without a network.
 
+mod pedersen;
 mod prio3;
 mod textbook;
 mod validated;
@@ -11,17 +12,18 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cpu_time::ThreadTime;
-use onesum_crypto::Layout;
-use onesum_crypto::baseline::PlainPedersen;
+use onesum_crypto::{Layout, LayoutOptions, TaskShape, ValueRange};
 use rand::prelude::*;
+
+use crate::pedersen::{MAX_SLOT_COUNT, Pedersen};
 
 const MAX_CLIENTS: u32 = 40_000;
 /// The survivors of 30% dropouts. Work that is done once a round is divided among them.
 const MEMBER_COUNT: u32 = 28_000;
 /// Prio3 and plain Pedersen take most of a minute for each update.
 const SAMPLE_COUNT: usize = 2;
-/// The uploads that one of three onesum aggregators checks at once, which share a fixed cost.
-const BATCH_LENGTH: usize = 26;
+/// The uploads that an onesum replica verifies at once, which share a fixed cost.
+const BATCH_LENGTH: usize = 18;
 
 /// The cost of all the updates of one run.
 #[derive(Default)]
@@ -41,7 +43,15 @@ fn main() -> anyhow::Result<()> {
         .nth(1)
         .and_then(|text| text.parse().ok())
         .context("usage: onesum-peers DIMENSION")?;
-    let layout = Layout::new(dimension, 32, MAX_CLIENTS, None)?;
+    let shape = TaskShape {
+        dimension,
+        max_clients: MAX_CLIENTS,
+        value_range: ValueRange::Integers {
+            value_bits: 32,
+            norm_bound: None,
+        },
+    };
+    let layout = Layout::new(&shape, &LayoutOptions::default())?;
     let batch: Vec<Vec<i32>> = (0..BATCH_LENGTH)
         .map(|_| rand::rng().random_iter().take(dimension).collect())
         .collect();
@@ -71,17 +81,14 @@ fn main() -> anyhow::Result<()> {
         samples,
         textbook::run_round(&layout, None, samples)?,
     )?;
-    for (name, create_scheme) in [
-        (
-            "AES masks with packed Pedersen",
-            PlainPedersen::new_packed as fn(&_) -> _,
-        ),
-        ("AES masks with plain Pedersen", PlainPedersen::new),
+    for (name, slot_count) in [
+        ("AES masks with packed Pedersen", MAX_SLOT_COUNT),
+        ("AES masks with plain Pedersen", 1),
     ] {
         print_row(
             name,
             samples,
-            textbook::run_round(&layout, Some(create_scheme(&layout)), samples)?,
+            textbook::run_round(&layout, Some(Pedersen::new(dimension, slot_count)), samples)?,
         )?;
     }
     print_row(

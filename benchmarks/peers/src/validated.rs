@@ -1,66 +1,80 @@
-//! onesum's vector operations, with the validation of every upload. Signatures and key
-//! encapsulation are left out.
+//! onesum with four replicas, and the validation of every upload. Signatures are left out.
 
-use std::num::NonZeroUsize;
-use std::sync::LazyLock;
-
-use anyhow::Context;
-use onesum_crypto::testing::{MemoryUpload, prepare_with_restarts};
+use anyhow::ensure;
 use onesum_crypto::{
-    CertifiedSum, Challenge, ClippedUpdate, Commitment, KeySum, Layout, Responder, RoundParameters,
-    RunningSum, Validator, check_batch,
+    BatchVerifier, BodyValidator, CheckedSeeds, CommitmentTable, CommittedUpdate, ExpandedProof,
+    Layout, MaskedSum, Proof, ReplicaSum, RoundParameters, RoundSecretKey, RowSums, SeedChecker,
+    UploadAttempt, verify_result,
 };
 
 use crate::{Cost, allocate_resident, measure_cpu};
 
-const UPLOAD_ID: &[u8] = b"device";
-const CHALLENGE_SEED: [u8; 32] = [1; 32];
-
-/// Keeps its cache from one call to the next, as it does over the uploads of a round.
-static RESPONDER: LazyLock<Responder> = LazyLock::new(|| Responder::new(NonZeroUsize::MIN));
+const DEVICE_ID: &[u8] = b"device";
+const REPLICA_COUNT: usize = 4;
+/// The replicas that check an upload's seeds before its receipt, and those that also verify its proof.
+const SIGNER_COUNT: usize = 3;
+const VERIFIER_COUNT: usize = 2;
 
 /// Returns the verified sum of `updates`. They form one batch, whose fixed cost they share.
 pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i64>, Cost)> {
-    let (round, mut cost) = (RoundParameters::new(layout, &[0; 32]), Cost::default());
-    let challenge = measure_cpu(&mut cost.round, || Challenge::new(&round, &CHALLENGE_SEED));
-    let (mut key_sum, mut commitment_sum) = (KeySum::default(), Commitment::default());
-    let mut uploads = Vec::new();
+    let round = RoundParameters::new(layout, REPLICA_COUNT, &[0; 32], &[0; 32])?;
+    let keys: [_; REPLICA_COUNT] = std::array::from_fn(|_| RoundSecretKey::derive(&rand::random()));
+    let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
+    let (table, mut cost) = (CommitmentTable::get_shared(layout), Cost::default());
+    let checker = measure_cpu(&mut cost.round, || SeedChecker::new(&round))?;
+    let mut verifiers = (0..VERIFIER_COUNT)
+        .map(|_| BatchVerifier::new(&round))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut replica_sums = (0..REPLICA_COUNT)
+        .map(|index| ReplicaSum::new(&round, index))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut bodies = Vec::new();
     for update in updates {
-        let mut body = allocate_resident(layout.upload_size());
-        let (seed, claim) = measure_cpu(&mut cost.client, || {
-            ClippedUpdate::new(layout, update, &[], &[0; 32])
-                .map(|update| prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body))
+        let mut body = allocate_resident(layout.body_size());
+        let (id, envelopes, proof) = measure_cpu(&mut cost.client, || {
+            let update = CommittedUpdate::new(&table, update, &[], &rand::random())?;
+            let attempt =
+                UploadAttempt::new(&round, &round_keys, DEVICE_ID, &update, &rand::random(), 0)?;
+            let proof = attempt.prepare_upload(&mut body)?.to_bytes();
+            anyhow::Ok((*attempt.id(), attempt.envelopes().to_vec(), proof))
         })?;
-        cost.upload_bytes += body.len();
-        let mut validator = Validator::with_challenges([&challenge; 2], UPLOAD_ID, &claim);
-        measure_cpu(&mut cost.server, || validator.update(&body));
-        let header = validator.header().context("the header is damaged")?;
-        let reply = measure_cpu(&mut cost.trusted, || {
-            key_sum.add_seed(&seed);
-            // Two replicas answer.
-            RESPONDER.answer_query(&round, UPLOAD_ID, &seed, header, &CHALLENGE_SEED)?;
-            RESPONDER.answer_query(&round, UPLOAD_ID, &seed, header, &CHALLENGE_SEED)
+        cost.upload_bytes += envelopes.concat().len() + proof.len() + body.len();
+        let header = measure_cpu(&mut cost.server, || {
+            let proof = Proof::from_bytes(&id, &proof)?;
+            let mut validator = BodyValidator::new(&proof)?;
+            validator.update(&body);
+            validator.finalize()?;
+            anyhow::Ok(proof.to_header())
         })?;
-        let proven = measure_cpu(&mut cost.server, || {
-            anyhow::Ok(validator.finalize()?.check_reply(&reply)?)
+        measure_cpu(&mut cost.trusted, || {
+            let open_seeds = |index: usize| {
+                CheckedSeeds::open_envelope(&header, index, &keys[index], &envelopes[index])
+            };
+            for index in 0..SIGNER_COUNT {
+                let proof = ExpandedProof::new(Proof::from_bytes(&id, &proof)?);
+                checker.check_seeds(&proof, &open_seeds(index)?)?;
+                if let Some(verifier) = verifiers.get_mut(index) {
+                    verifier.add_proof(&proof);
+                }
+            }
+            for (index, sum) in replica_sums.iter_mut().enumerate() {
+                sum.add_seeds(&open_seeds(index)?)?;
+            }
+            anyhow::Ok(())
         })?;
-        commitment_sum += claim.commitment;
-        uploads.push(MemoryUpload { proven, body });
+        bodies.push(body);
     }
-    let mut sum = RunningSum::new(&round);
-    measure_cpu(&mut cost.server, || {
-        anyhow::Ok(sum.add_batch(check_batch(&round, uploads)?.accepted)?)
-    })?;
-    let member_count = updates.len().try_into()?;
+    let mut row_sums = RowSums::new(layout);
+    for verifier in verifiers {
+        let verdict = measure_cpu(&mut cost.trusted, || verifier.finalize());
+        ensure!(verdict.invalid_indexes.is_empty(), "a proof is invalid");
+        row_sums = verdict.row_sums;
+    }
+    let mut sum = MaskedSum::new(&round);
+    measure_cpu(&mut cost.server, || sum.add_bodies(&bodies))?;
     let values = measure_cpu(&mut cost.round, || {
-        let sum = sum.close(member_count, &commitment_sum)?;
-        let certified = CertifiedSum {
-            member_count,
-            commitment_sum,
-            key_digest: key_sum.compute_digest(),
-            masked_sum_digest: sum.compute_digest(),
-        };
-        anyhow::Ok(sum.decode_result(&key_sum).verify(&certified)?)
+        let result = sum.unmask(&replica_sums, updates.len().try_into()?, &row_sums)?;
+        anyhow::Ok(verify_result(layout, &result.certified, &result.bytes)?.values)
     })?;
     Ok((values, cost))
 }
