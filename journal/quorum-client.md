@@ -62,7 +62,17 @@ joins as one, and the test counted 9 joins in 60 s instead of 7. A client now ch
   halted the log. The client no longer asks the joining index for its vote.
 - A round whose seeds were lost made the feeder and the finalizer repeat a repair of 256 members for each replica. One seed forwarded 421,566 envelopes, and others
   exceeded the limit of 120 CPU-seconds. The feeder now backs off, and both send one batch at a time after a failure.
-- With replicas that check 11 uploads a second each, one batch of 32 takes 2.8 s of the 3 s that a receipt may take. Batches now shrink towards a latency of 600 ms.
+- With replicas that check 11 uploads a second each, one batch of 32 takes 2.8 s of the 3 s that a receipt may take. The table has the `overload` seeds among 0..1600 that miss this limit, of 34,
+  with each change added to those above it. Each change also shifts every seed's timing, so single seeds are not comparable.
+
+  | Change | Misses | Longest wait |
+  |---|--:|--:|
+  | Batches shrink towards a latency of 600 ms, to no fewer than 8 uploads, and at most double with each reply | 5 | 5.9 s |
+  | That limit expires after 200 ms; the active batches hold 2 s of work, or 24 uploads before a reply | 3 | 3.7 s |
+  | Batches shrink to 4 uploads | 1 | 3.4 s |
+
+  A batch that needs a second call, for a faulty upload, a liar or a new link, passes the replicas' queues twice. The seed that still misses has a roster change.
+  The changes were not measured on real processes.
 
 ## Wrong guesses
 

@@ -38,8 +38,11 @@ const MAX_ACTIVE_WORK: Duration = Duration::from_secs(2);
 /// The uploads of a burst that are active before a reply has shown the replicas' speed.
 const INITIAL_UPLOAD_COUNT: u32 = 24;
 
-/// A batch costs a verifier as much as one more upload, so smaller ones would waste over a ninth of its time.
-const MIN_LIMITED_BATCH_SIZE: usize = 8;
+/// A batch costs a verifier as much as one more upload, so smaller ones would waste over a fifth of its time.
+const MIN_LIMITED_BATCH_SIZE: usize = 4;
+
+/// The limit before a reply has shown the replicas' speed.
+const INITIAL_BATCH_SIZE: usize = 8;
 
 /// The cost of an upload to a verifier, if it is 1 to a replica that checks only seeds.
 const VERIFIER_COST: usize = 3;
@@ -177,9 +180,8 @@ impl Balancer {
         let state = self.state.lock();
         let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
 
-        upload_count
-            .min(2 * state.get_recent_size().unwrap_or(0))
-            .max(MIN_LIMITED_BATCH_SIZE)
+        let doubled_size = 2 * state.get_recent_size().unwrap_or(0);
+        upload_count.clamp(MIN_LIMITED_BATCH_SIZE, doubled_size.max(INITIAL_BATCH_SIZE))
     }
 
     pub fn get_verifier_latency(&self) -> Duration {

@@ -199,8 +199,11 @@ async fn abandoned_batches_are_withdrawn_from_the_replicas() {
 async fn batches_double_in_size_until_their_replies_take_600_ms() {
     let (enclave, _, round) = start_round().await;
     let uploads = build_prefixes(&enclave.fixture, &round, 0..32);
-    for (upload_ms, expected_sizes) in [(1, [8, 16, 32, 32]), (48, [8, 12, 12, 12]), (200, [8; 4])]
-    {
+    for (upload_ms, expected_sizes) in [
+        (1, [8, 16, 32, 32]),
+        (48, [8, 12, 12, 12]),
+        (200, [8, 4, 4, 4]),
+    ] {
         let compute_delay = move |frame: &[u8]| match Call::from_bytes(frame).unwrap().request {
             Request::SignBatch { uploads, .. } => {
                 Duration::from_millis(upload_ms) * uploads.len() as u32
