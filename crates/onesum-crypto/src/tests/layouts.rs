@@ -181,3 +181,21 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the proof does not enforce this norm_bound")]
+fn a_norm_bound_of_2_to_the_39_is_proved() {
+    let task = TaskShape {
+        dimension: 2_000_000,
+        max_clients: 40_000,
+        value_range: ValueRange::Integers {
+            value_bits: 32,
+            norm_bound: Some(1 << 39),
+        },
+    };
+    let layout = Layout::new(&task, &LayoutOptions::default()).unwrap();
+    assert!(
+        layout.has_joint_bound(),
+        "known issue: the proof does not enforce this norm_bound"
+    );
+}

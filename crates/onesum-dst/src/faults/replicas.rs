@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_enclave::message::{Role, Status};
 use onesum_quorum::testing::DiskSnapshot;
-use onesum_sim::history::Event;
+use onesum_sim::history::{Event, Revert};
 use tokio::time::sleep;
 
 use super::FaultInjector;
@@ -30,10 +30,7 @@ impl FaultInjector<'_> {
             true => self.cluster.replicas[index]
                 .get_original()
                 .restart_from_copy(),
-            false => self
-                .cluster
-                .history
-                .record(Event::RevertedReplica(index as u8)),
+            false => self.record_revert(index, Duration::ZERO),
         }
         self.crash_hosts(vec![Host::Replica(index)], downtime).await;
         self.wait_for_repair(&[index]).await;
@@ -65,14 +62,17 @@ impl FaultInjector<'_> {
         let _guard = self.replica_state_lock.lock().await;
         trace::record_event(format_args!("replica {index} is cloned"));
         if disk == CloneDisk::BlockCopy {
-            self.cluster
-                .history
-                .record(Event::RevertedReplica(index as u8));
+            self.record_revert(index, duration);
         }
         self.cluster.replicas[index].start_clone(disk);
         sleep(duration).await;
         self.cluster.replicas[index].remove_instance(keeps_original);
         self.wait_for_repair(&[index]).await;
+    }
+
+    fn record_revert(&self, index: usize, duration: Duration) {
+        let revert = Revert::new(index, self.cluster.clock, duration);
+        self.cluster.history.record(Event::Revert(revert));
     }
 
     /// Restarts the replicas with `indexes` at once, without a state.

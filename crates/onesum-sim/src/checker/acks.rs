@@ -10,19 +10,26 @@ use onesum_log::{Command, Proposal, Reply, Request};
 use onesum_protocol::{Digest, Hashable, RoundNumber};
 
 use super::{Promise, Violation};
+use crate::history::{ReplicaExchange, Revert, Timestamp};
 
-/// By the digest of the state to which the commands apply.
 #[derive(Default)]
-pub(super) struct AckEvidence(BTreeMap<Digest, StateAcks>);
+pub(super) struct AckEvidence {
+    /// By the digest of the state to which the commands apply.
+    states: BTreeMap<Digest, StateAcks>,
+    pub reverts: Vec<Revert>,
+}
+
+/// Each acknowledgement, with the first time that it was seen.
+type Acks = BTreeMap<Ack, Timestamp>;
 
 #[derive(Default)]
 struct StateAcks {
     /// The round of a release or outcome that was acknowledged, and the promise that protects it.
     subject: Option<(Promise, RoundNumber)>,
     /// Acknowledgements toward a lock.
-    votes: BTreeSet<Ack>,
+    votes: Acks,
     /// Acknowledgements toward a confirmation.
-    holds: BTreeSet<Ack>,
+    holds: Acks,
     /// The commands whose next state a replica signed.
     decided: BTreeSet<Digest>,
 }
@@ -35,35 +42,32 @@ struct Ack {
 }
 
 impl AckEvidence {
-    pub fn add_exchange(&mut self, replica_index: u8, request: &Request, reply: &Reply) {
+    pub fn add_exchange(&mut self, exchange: &ReplicaExchange, request: &Request, reply: &Reply) {
         let Some(proposal) = find_proposal(request) else {
             return;
         };
         let ack = Ack {
-            replica_index,
+            replica_index: exchange.replica_index,
             ballot_number: proposal.ballot_number,
             command_digest: proposal.command.digest(),
         };
-        let state = self.0.entry(proposal.state_digest).or_default();
+        let state = self.states.entry(proposal.state_digest).or_default();
         state.subject = state.subject.or(find_subject(&proposal.command));
-        match (request, reply) {
-            (Request::CastVote { .. }, Reply::Vote(_)) => state.votes.insert(ack),
-            (Request::HoldLock(_), Reply::Vote(_)) => state.holds.insert(ack),
+        let acks = match (request, reply) {
+            (Request::CastVote { .. }, Reply::Vote(_)) => &mut state.votes,
+            (Request::HoldLock(_), Reply::Vote(_)) => &mut state.holds,
             (Request::SignState(_), Reply::StateVote(_)) => {
-                state.decided.insert(ack.command_digest)
+                return state.decided.extend([ack.command_digest]);
             }
-            _ => false,
+            _ => return,
         };
+        let time = acks.entry(ack).or_insert(exchange.end);
+        *time = exchange.end.min(*time);
     }
 
-    /// A replica in `reverted_indexes` may have forgotten its votes, and counts as the hostile one.
-    pub fn list_violations(
-        &self,
-        quorum_size: usize,
-        reverted_indexes: &BTreeSet<u8>,
-    ) -> Vec<Violation> {
+    pub fn list_violations(&self, quorum_size: usize) -> Vec<Violation> {
         let mut violations = Vec::new();
-        for state in self.0.values() {
+        for state in self.states.values() {
             let mut report = |detail: String| {
                 let (promise, round) = state.subject.unzip();
                 violations.push(Violation::new(
@@ -72,22 +76,21 @@ impl AckEvidence {
                     detail,
                 ));
             };
-            for vote in &state.votes {
+            for (vote, &time) in &state.votes {
                 let index = vote.replica_index;
-                if reverted_indexes.contains(&index) {
-                    continue;
-                }
-                let conflicts = |own: &&Ack| {
-                    own.replica_index == index && own.command_digest != vote.command_digest
+                let conflicts = |&(own, &own_time): &(&Ack, &Timestamp)| {
+                    own.replica_index == index
+                        && own.command_digest != vote.command_digest
+                        && !self.has_revert_between(index, time.min(own_time), time.max(own_time))
                 };
                 if (state.votes.range(..vote).filter(conflicts))
-                    .any(|own| own.ballot_number == vote.ballot_number)
+                    .any(|(own, _)| own.ballot_number == vote.ballot_number)
                 {
                     report(format!(
                         "replica {index} voted for two commands in one ballot"
                     ));
                 }
-                let is_binding = |own: &Ack| {
+                let is_binding = |(own, _): (&Ack, _)| {
                     own.ballot_number < vote.ballot_number
                         && count_signers(own, &state.holds) >= quorum_size
                 };
@@ -105,6 +108,12 @@ impl AckEvidence {
             }
         }
         violations
+    }
+
+    fn has_revert_between(&self, replica_index: u8, first: Timestamp, last: Timestamp) -> bool {
+        (self.reverts.iter()).any(|revert| {
+            revert.replica_index == replica_index && first <= revert.end && revert.start <= last
+        })
     }
 }
 
@@ -136,10 +145,10 @@ pub(super) fn find_subject(command: &Command) -> Option<(Promise, RoundNumber)> 
     }
 }
 
-fn count_signers(ack: &Ack, acks: &BTreeSet<Ack>) -> usize {
+fn count_signers(ack: &Ack, acks: &Acks) -> usize {
     let to_proposal = |ack: &Ack| (ack.ballot_number, ack.command_digest);
     (acks
-        .iter()
+        .keys()
         .filter(|other| to_proposal(other) == to_proposal(ack)))
     .count()
 }
@@ -150,35 +159,48 @@ mod tests {
 
     const QUORUM_SIZE: usize = 3;
 
-    fn build_ack(replica_index: u8, ballot_number: u64, command: u8) -> Ack {
-        Ack {
+    /// The command's number is also the time of the acknowledgement.
+    fn build_ack(replica_index: u8, ballot_number: u64, command: u8) -> (Ack, Timestamp) {
+        let ack = Ack {
             replica_index,
             ballot_number,
             command_digest: Digest([command; 32]),
-        }
+        };
+        (ack, Timestamp(command.into()))
     }
 
-    fn list_details(state: StateAcks, reverted_indexes: &[u8]) -> Vec<String> {
-        let evidence = AckEvidence([(Digest::default(), state)].into());
-        let violations =
-            evidence.list_violations(QUORUM_SIZE, &reverted_indexes.iter().copied().collect());
-        (violations.into_iter().map(|violation| violation.detail)).collect()
+    /// Each of `reverts` is a replica's index and a time.
+    fn list_details(state: StateAcks, reverts: &[(u8, u64)]) -> Vec<String> {
+        let build_revert = |&(replica_index, time)| Revert {
+            replica_index,
+            start: Timestamp(time),
+            end: Timestamp(time),
+        };
+        let evidence = AckEvidence {
+            states: [(Digest::default(), state)].into(),
+            reverts: reverts.iter().map(build_revert).collect(),
+        };
+        let violations = evidence.list_violations(QUORUM_SIZE).into_iter();
+        violations.map(|violation| violation.detail).collect()
     }
 
     #[test]
-    fn a_second_vote_in_a_ballot_fails_unless_the_replica_was_reverted() {
+    fn a_second_vote_in_a_ballot_fails_unless_the_replica_was_reverted_in_between() {
         let build_state = || StateAcks {
             votes: [build_ack(0, 0, 1), build_ack(0, 0, 2), build_ack(1, 0, 2)].into(),
             ..StateAcks::default()
         };
         let expected = ["replica 0 voted for two commands in one ballot"];
-        assert_eq!(list_details(build_state(), &[1]), expected);
-        assert!(list_details(build_state(), &[0]).is_empty());
+        assert_eq!(
+            list_details(build_state(), &[(1, 1), (0, 0), (0, 3)]),
+            expected
+        );
+        assert!(list_details(build_state(), &[(0, 1)]).is_empty());
     }
 
     #[test]
     fn a_held_lock_binds_later_ballots_to_its_command() {
-        let build_state = |holder_count, votes: &[Ack]| StateAcks {
+        let build_state = |holder_count, votes: &[(Ack, Timestamp)]| StateAcks {
             holds: (0..holder_count)
                 .map(|index| build_ack(index, 1, 1))
                 .collect(),
@@ -200,7 +222,7 @@ mod tests {
             ..StateAcks::default()
         };
         assert_eq!(
-            list_details(state, &[0, 1, 2, 3]),
+            list_details(state, &[(0, 1), (1, 1), (2, 1), (3, 1)]),
             ["2 commands were decided on one state"]
         );
     }

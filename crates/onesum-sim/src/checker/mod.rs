@@ -14,7 +14,7 @@ mod tests;
 mod violation;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
@@ -46,7 +46,6 @@ pub struct Checker {
     last_expired_round: Option<RoundNumber>,
     finality: FinalityEvidence,
     acks: AckEvidence,
-    reverted_indexes: BTreeSet<u8>,
     storage_losses: Vec<StorageLoss>,
     report: CheckReport,
 }
@@ -66,7 +65,6 @@ impl Checker {
             last_expired_round: None,
             finality: FinalityEvidence::default(),
             acks: AckEvidence::default(),
-            reverted_indexes: BTreeSet::new(),
             storage_losses: Vec::new(),
             report: CheckReport::default(),
         }
@@ -91,7 +89,7 @@ impl Checker {
             }
             Event::Replica(exchange) => return self.add_replica_exchange(exchange),
             Event::Fault(_) => return,
-            Event::RevertedReplica(index) => return self.reverted_indexes.extend([*index]),
+            Event::Revert(revert) => return self.acks.reverts.push(*revert),
             Event::StorageLoss(loss) => return self.storage_losses.push(loss.clone()),
             Event::DiskScan(scan) => {
                 for path in &scan.exposing_paths {
@@ -136,10 +134,7 @@ impl Checker {
             self.report.add_violations(evidence.take_violations());
         }
         let quorum_size = self.task.replica_set().quorum_size();
-        (self.report).add_violations(
-            self.acks
-                .list_violations(quorum_size, &self.reverted_indexes),
-        );
+        (self.report).add_violations(self.acks.list_violations(quorum_size));
         if let Some((round, retained_rounds)) = self.last_expired_round.zip(self.retained_rounds)
             && round.advance_by(retained_rounds) >= self.last_open_round
         {
@@ -198,7 +193,7 @@ impl Checker {
         if let (ReplicaRequest::Log(request), ReplicaReply::Log(Response(Ok(reply)))) =
             (&exchange.request, &exchange.reply)
         {
-            (self.acks).add_exchange(exchange.replica_index, request, reply);
+            (self.acks).add_exchange(exchange, request, reply);
             if let LogReply::State(Some(state)) = reply {
                 self.add_state(state);
             }

@@ -110,7 +110,7 @@ impl Coverage {
             Event::Fault(fault) => *self.fault_counts.entry(fault.format_class()).or_default() += 1,
             Event::DiskScan(scan) => self.scanned_bytes += scan.byte_count,
             Event::Document(_)
-            | Event::RevertedReplica(_)
+            | Event::Revert(_)
             | Event::StorageLoss(_)
             | Event::RecoveryFailure(_)
             | Event::End(_) => {}

@@ -11,7 +11,8 @@ use url::Url;
 use super::network::Cut;
 use super::schedule::{Component, PlannedFault};
 use super::{FaultError, FaultKind, Injector, disk, ignore_file_size_signal};
-use crate::history::Event;
+use crate::history::{Event, Revert};
+use crate::observer::CALL_TIMEOUT;
 use crate::target::format_replica_name;
 
 /// In the cluster's directory: the copies of disks to which nodes are rolled back.
@@ -126,7 +127,8 @@ impl Injector {
         for (index, platform_key) in platform_keys.iter().enumerate() {
             if format_replica_name(index) == name {
                 disk::empty_directory(&get_memory_directory(platform_key))?;
-                self.log.record(Event::RevertedReplica(index as u8));
+                let revert = Revert::new(index, self.fleet.clock, CALL_TIMEOUT);
+                self.log.record(Event::Revert(revert));
             }
         }
         Ok(())

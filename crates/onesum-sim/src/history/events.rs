@@ -2,13 +2,14 @@
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use onesum_cluster::Role;
 use onesum_enclave::message;
 use onesum_protocol::{DeviceId, RoundNumber};
 use serde::{Deserialize, Serialize};
 
-use super::{Exchange, PhoneRecord, Timestamp};
+use super::{Clock, Exchange, PhoneRecord, Timestamp};
 use crate::{FaultKind, Shard};
 
 /// One line of a history.
@@ -21,8 +22,7 @@ pub enum Event {
     Document(ServedDocument),
     Replica(Box<ReplicaExchange>),
     Fault(FaultRecord),
-    /// The replica with this index got an earlier state, in a way that it cannot detect.
-    RevertedReplica(u8),
+    Revert(Revert),
     StorageLoss(StorageLoss),
     DiskScan(DiskScan),
     /// Something did not return to service in time after a fault, or a node exited by itself.
@@ -108,6 +108,30 @@ impl FaultRecord {
         match self.role {
             Some(role) => format!("{} {role}{suffix}", self.kind),
             None => self.kind.to_string(),
+        }
+    }
+}
+
+/// A replica got an earlier state or a clone, in a way that it cannot detect. It may therefore
+/// contradict, after `start`, a vote that it gave before `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revert {
+    /// The replica.
+    pub replica_index: u8,
+    /// When the earlier state or the clone appeared.
+    pub start: Timestamp,
+    /// When the last vote that it may lack can have been recorded.
+    pub end: Timestamp,
+}
+
+impl Revert {
+    /// Begins at the time of `clock`.
+    pub fn new(replica_index: usize, clock: Clock, duration: Duration) -> Self {
+        let start = clock.read();
+        Self {
+            replica_index: replica_index as u8,
+            start,
+            end: Timestamp(start.0 + duration.as_micros() as u64),
         }
     }
 }

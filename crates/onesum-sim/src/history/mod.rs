@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub use self::events::{
-    DiskScan, DocumentKind, Event, FaultRecord, Observation, ReplicaExchange, RunEnd,
+    DiskScan, DocumentKind, Event, FaultRecord, Observation, ReplicaExchange, Revert, RunEnd,
     ServedDocument, StorageLoss,
 };
 pub use self::file::{HISTORY_VERSION, HistoryHeader, HistoryWriter, read_history};

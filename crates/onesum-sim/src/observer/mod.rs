@@ -14,4 +14,4 @@ pub use self::log::EventLog;
 pub(crate) use self::log::PendingCheck;
 pub(crate) use self::public::PublicObserver;
 pub use self::reader::{FetchStatus, PublicReader};
-pub(crate) use self::replicas::resolve_tls;
+pub(crate) use self::replicas::{CALL_TIMEOUT, resolve_tls};

@@ -21,7 +21,8 @@ use crate::SimulationError;
 use crate::history::{Event, ReplicaExchange};
 use crate::phone::Fleet;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// No reply is recorded later than this after its request.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Replicas {
     fleet: Arc<Fleet>,
