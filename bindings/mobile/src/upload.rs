@@ -452,6 +452,8 @@ impl Participant {
             body_path: Some(path.to_string_lossy().into_owned()),
             ..self.build_upload_request(cursor, ticket, Some(offset))
         };
+        let (name, value) = self.load_trust()?.build_receipt_keys_header();
+        request.headers.extend([(name.into(), value)]);
         request.headers.extend(self.load_receipt_headers()?);
         Ok(Step::Send { request })
     }
@@ -467,14 +469,9 @@ impl Participant {
             round: ticket.round,
             is_lookup: offset.is_none(),
         };
-        let headers = ticket
-            .build_headers(offset.unwrap_or(0))
-            .into_iter()
-            .chain(offset.map(|_| self.trust.build_receipt_keys_header()))
-            .chain(
-                (cursor.overload_count > 0)
-                    .then(|| (ROUTE_HEADER, cursor.overload_count.to_string())),
-            );
+        let headers = ticket.build_headers(offset.unwrap_or(0)).into_iter().chain(
+            (cursor.overload_count > 0).then(|| (ROUTE_HEADER, cursor.overload_count.to_string())),
+        );
         HttpRequest {
             idle_timeout: (offset.is_none() && cursor.is_at_prefix_holder)
                 .then_some(PREFIX_LOOKUP_TIMEOUT),

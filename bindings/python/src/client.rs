@@ -294,13 +294,18 @@ impl Client {
         let last_receipt_header = py
             .detach(|| onesum_client::load_receipt_header(&store, &self.trust.task))
             .into_py_result()?;
+        // The round has the latest policy.
+        let trust = onesum_protocol::Trust {
+            task: round.task().clone(),
+            ..(*self.trust).clone()
+        };
         let inner = py
             .detach(move || prepare_upload_with_threads(&store, &round, &update, self.thread_count))
             .into_py_result()?;
         Ok(PreparedUpload {
             inner,
             base_path,
-            receipt_keys_header: self.trust.build_receipt_keys_header(),
+            receipt_keys_header: trust.build_receipt_keys_header(),
             last_receipt_header,
             device: Arc::clone(&device.0),
         })

@@ -1,9 +1,11 @@
-//! The owners' requests for a link, and the wait until the replicas have created it.
+//! The owners' requests for a link or a policy, and the wait until the replicas have created it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{OWNER_THRESHOLD, Roster, SigningKey, Trust};
+use onesum_protocol::{
+    OWNER_THRESHOLD, Policy, Roster, RoundNumber, SignedPolicy, SigningKey, Trust, Vote,
+};
 use onesum_quorum::LinkRequest;
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, run_transaction};
@@ -62,6 +64,40 @@ impl VerifiedLedger<'_> {
             roster,
             owners,
         )))
+    }
+
+    /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
+    /// `edit` also gets the open round. It signs nothing if the current owners have signed the same policy.
+    pub async fn change_policy(
+        &self,
+        owner_keys: [&SigningKey; OWNER_THRESHOLD],
+        edit: impl FnOnce(&mut Policy, RoundNumber),
+    ) -> Result<Trust> {
+        let (marks, mut state) = (&self.marks, self.marks.quorum.fetch_state().await?);
+        let trust = state
+            .to_trust(marks.trust.file())
+            .map_err(StateError::from)?;
+        let mut policy = trust.draft_policy();
+        edit(&mut policy, self.read_head().await?.open_round());
+        let renumbered = Policy {
+            version: trust.policy_version(),
+            ..policy.clone()
+        };
+        if trust.policy() != Some(&renumbered) {
+            let owners = index_owner_keys(&state.state().roster, owner_keys)?;
+            let owner_votes = owners
+                .map(|(index, key)| Vote::sign(&policy, index, key))
+                .into();
+            state = marks
+                .quorum
+                .set_policy(&SignedPolicy {
+                    policy,
+                    owner_votes,
+                })
+                .await?;
+        }
+        record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
+        Ok(state.to_trust(&trust).map_err(StateError::from)?)
     }
 
     /// Makes the roster change `request` the pending link, in place of any other. The leading aggregator

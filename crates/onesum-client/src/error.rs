@@ -6,7 +6,8 @@ use onesum_crypto::UpdateError;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
     AnnouncementError, AssignmentError, DecodeError, EpochError, FraudProof, MigrationRequired,
-    ModelDigest, PublicKey, Receipt, ReceiptError, RoundNumber, SubmissionError, VerificationError,
+    ModelDigest, PublicKey, Receipt, ReceiptError, RoundNumber, SignatureError, SubmissionError,
+    VerificationError,
 };
 use url::Url;
 
@@ -30,7 +31,7 @@ pub enum ClientError {
     )]
     ForeignCredential,
     #[error(
-        "the aggregator signs receipts with key {0}, which is not in the trust file's receipt_keys; nothing was sent, so install the task's current trust file and submit the same update"
+        "the aggregator signs receipts with key {0}, which the task's policy or trust file does not accept for this round; nothing was sent, so tell the operator"
     )]
     UntrustedReceiptKey(PublicKey),
     /// A second id would make the device a member twice. An update that was not yet prepared is still unused.
@@ -245,6 +246,8 @@ pub enum RequestError {
         "the aggregator says that round {0} is in the gap of a recovery, but no verified epoch has that gap"
     )]
     UnprovenGap(RoundNumber),
+    #[error("the aggregator names policy version {0}, which the known chain lacks")]
+    UnknownPolicy(u64),
 }
 
 /// Why an aggregator says that a round or its files do not exist. A later variant excuses less, and so
@@ -301,10 +304,14 @@ impl RequestError {
             | Self::Verification(VerificationError::Certificate(error)) => {
                 error.suggests_new_chain()
             }
-            Self::Receipt(ReceiptError::WrongTask) | Self::UnprovenGap(_) | Self::UnknownTask => {
-                true
-            }
-            _ => false,
+            Self::Receipt(
+                ReceiptError::WrongTask
+                | ReceiptError::Signature(SignatureError::UntrustedSigner(_)),
+            )
+            | Self::UnprovenGap(_)
+            | Self::UnknownTask
+            | Self::UnknownPolicy(_) => true,
+            _ => self.code() == Some(ErrorCode::UntrustedReceiptKey),
         }
     }
 

@@ -9,8 +9,8 @@ use onesum_protocol::api::{
     build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
-    Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
-    VerificationError, VerifiedOutcome, VerifiedSum, Witness,
+    Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber,
+    SignatureError, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Witness,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -111,7 +111,8 @@ impl Client {
         ))
     }
 
-    /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one.
+    /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one, or an
+    /// unknown key.
     pub async fn check_receipt(
         &self,
         round: RoundNumber,
@@ -121,10 +122,15 @@ impl Client {
         match check_receipt(&self.get_latest_trust(), round, receipt) {
             // Only a trusted receipt key makes another task digest worth a request.
             Err(ClientError::Receipt(ReceiptError::WrongTask))
-                if receipt.verify(&self.trust.receipt_keys).is_ok() =>
+                if receipt
+                    .verify(&self.get_latest_trust().list_known_receipt_keys())
+                    .is_ok() =>
             {
                 check_receipt(&*self.fetch_epochs().await?, round, receipt).map(drop)
             }
+            Err(ClientError::Receipt(ReceiptError::Signature(
+                SignatureError::UntrustedSigner(_),
+            ))) => check_receipt(&*self.fetch_epochs().await?, round, receipt).map(drop),
             result => result.map(drop),
         }?;
         // An earlier build, or another HTTP stack, may have received it.

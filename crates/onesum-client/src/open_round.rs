@@ -40,7 +40,7 @@ pub struct OpenRound {
     pub remaining: Duration,
     /// Whether the trust file says that the task has models.
     has_models: bool,
-    /// The aggregator's receipt key, if the trust file lacks it.
+    /// The aggregator's receipt key, if its receipts do not count in this round.
     untrusted_receipt_key: Option<PublicKey>,
     confirmation_nonce: Option<Digest>,
     certificates: Arc<Certificates>,
@@ -133,6 +133,9 @@ impl OpenRound {
     /// Verifies the reply to `GET BASE/rounds/current`.
     pub fn verify_reply(trust: &Trust, status: u16, body: &[u8]) -> Result<Self, RequestError> {
         let current: CurrentRound = parse_json(check_status(status, body)?)?;
+        if current.policy_version > trust.policy_version() {
+            return Err(RequestError::UnknownPolicy(current.policy_version));
+        }
         let announcement: Announcement = decode_base64(&current.announcement)?;
         let number = announcement.certificate.statement.round;
         let round = announcement.verify(trust).map_err(|error| match error {
@@ -155,7 +158,7 @@ impl OpenRound {
             }),
             has_models: trust.has_models == Some(true),
             untrusted_receipt_key: Some(current.receipt_key)
-                .filter(|key| !trust.receipt_keys.contains(key)),
+                .filter(|key| !trust.list_receipt_keys(number).contains(key)),
             confirmation_nonce: current.confirmation_nonce,
             announced_model: current.model_digest,
             duration: convert_milliseconds(current.duration_ms),

@@ -180,7 +180,7 @@ pub fn check_receipt<'a>(
         } = receipt.statement;
         trust.task.for_round(round).epoch().is_some()
             && trust.task.for_round(round).descends_from(task_digest)
-            && receipt.verify(&trust.receipt_keys).is_ok()
+            && receipt.verify(&trust.list_known_receipt_keys()).is_ok()
     };
     let statement = match receipt.verify_receipt(trust) {
         Err(ReceiptError::WrongTask) if is_superseded() => {

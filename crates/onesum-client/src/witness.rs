@@ -192,7 +192,7 @@ fn find_current_outcome<'a>(known: &'a Witness, task: &Task) -> Option<&'a Outco
 /// A genesis or a recovery gives up the open round. Only a recovery can give up an outcome, so a
 /// migration or a roster change that reopens the witnessed round is a rollback.
 pub(crate) fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), RollbackError> {
-    let epochs = task.to_chain();
+    let epochs = task.to_chain().keep_later_policy(&known.epochs);
     if epochs == known.epochs {
         return Ok(());
     }

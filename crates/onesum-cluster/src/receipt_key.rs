@@ -1,26 +1,42 @@
 //! `onesum rotate-receipt-key`.
 //!
-//! It has two steps, because a device refuses a receipt key that its trust file does not list. Staging only
-//! adds to the trust file. Activation, which requires that, gives the aggregators the new key.
-//! Both can be repeated, return the paths that they wrote, and affect a node at its next start.
+//! Staging adds a key to the policy, which devices and running aggregators follow. Activation, which requires
+//! that, gives the aggregators the key for their next start. Retirement ends the receipts of every other key.
+//! Each step can be repeated, and returns the paths that it wrote.
 
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_protocol::SigningKey;
+use onesum_protocol::{Policy, RoundNumber, SigningKey};
 
 use crate::files::{self, Mode, replace_files};
-use crate::{ClusterError, Deployment, Role, layout};
+use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
 
 impl Deployment {
-    /// Generates the next receipt key, unless one is staged, and adds it to the trust file.
-    pub fn stage_receipt_key(&mut self) -> Result<Vec<PathBuf>, ClusterError> {
-        self.require_current_release()?;
+    /// Generates the next receipt key, unless one is staged, and adds it to the policy and the trust files.
+    pub async fn stage_receipt_key(
+        &mut self,
+        options: &LinkOptions<'_>,
+    ) -> Result<Vec<PathBuf>, ClusterError> {
+        let session = self.connect_replicas(options, &[]).await?;
+        let key = self.generate_staged_key()?.public_key();
+        let add_key = |policy: &mut Policy, _| policy.add_receipt_key(key);
+        session.change_policy(add_key).await?;
+        self.list_staged_key()
+    }
+
+    /// Returns the staged receipt key, which it generates if there is none.
+    pub(crate) fn generate_staged_key(&self) -> Result<SigningKey, ClusterError> {
         let path = self.get_staged_key_path();
         if !path.exists() {
             files::write_new_file(&path, SigningKey::generate().to_file_bytes(), Mode::Secret)?;
         }
-        let public_key = files::read_key(&path)?.public_key();
+        files::read_key(&path)
+    }
+
+    /// Adds the staged key, which the policy must have, to the trust files. That permits its activation.
+    pub(crate) fn list_staged_key(&mut self) -> Result<Vec<PathBuf>, ClusterError> {
+        let public_key = files::read_key(&self.get_staged_key_path())?.public_key();
         if !self.trust.receipt_keys.contains(&public_key) {
             self.trust.receipt_keys.push(public_key);
         }
@@ -44,6 +60,25 @@ impl Deployment {
             .map_err(files::map_io_error("rename", &staged_path))?;
         files::sync_filesystem(&self.directory)?;
         Ok(paths)
+    }
+
+    /// Makes the open round the last in which receipts count of the keys before the active one. Devices then
+    /// refuse an aggregator that has not restarted since the activation.
+    pub async fn retire_receipt_keys(&self, options: &LinkOptions<'_>) -> Result<(), ClusterError> {
+        let session = self.connect_replicas(options, &[]).await?;
+        let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
+        let (active_key, task_id) = (
+            files::read_key(&active_path)?.public_key(),
+            self.trust.task.id(),
+        );
+        let retire_keys = |policy: &mut Policy, open_round: RoundNumber| {
+            policy.add_receipt_key(active_key);
+            for earlier in (policy.receipt_keys.iter_mut()).take_while(|one| one.key != active_key)
+            {
+                (earlier.last_rounds).get_or_insert_with(|| [(task_id, open_round)].into());
+            }
+        };
+        session.change_policy(retire_keys).await.map(drop)
     }
 
     fn get_staged_key_path(&self) -> PathBuf {

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_admin::{Admin, AdminError};
 use onesum_fs::ignore_not_found;
-use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Roster, SigningKey};
+use onesum_protocol::{
+    Document, EpochChain, OWNER_THRESHOLD, Policy, Roster, RoundNumber, SigningKey, Trust,
+};
 use onesum_quorum::LinkRequest;
 
 use crate::files::{self, Mode};
@@ -69,6 +71,19 @@ pub(crate) struct ReplicaSession {
     owner_keys: [SigningKey; OWNER_THRESHOLD],
     _started: Vec<StartedReplica>,
     _connection: LedgerConnection,
+}
+
+impl ReplicaSession {
+    /// Returns the trust with the policy that `edit` makes of the current one. `edit` also gets the open round.
+    pub async fn change_policy(
+        &self,
+        edit: impl FnOnce(&mut Policy, RoundNumber),
+    ) -> Result<Trust, ClusterError> {
+        let ledger = self.admin.verify_ledger().await?;
+        Ok(ledger
+            .change_policy(self.owner_keys.each_ref(), edit)
+            .await?)
+    }
 }
 
 impl Deployment {

@@ -54,9 +54,10 @@ impl Trust {
         Ok(format!("{TASKS_PATH}/{}", url_key.to_segment()))
     }
 
-    /// Returns the name and the value of [`RECEIPT_KEYS_HEADER`].
+    /// Returns the name and the value of [`RECEIPT_KEYS_HEADER`], which lists no retired key.
     pub fn build_receipt_keys_header(&self) -> (&'static str, String) {
-        let prefixes: Vec<_> = self.receipt_keys.iter().map(format_key_prefix).collect();
+        let keys = self.list_receipt_keys(RoundNumber(u64::MAX));
+        let prefixes: Vec<_> = keys.iter().map(format_key_prefix).collect();
         (RECEIPT_KEYS_HEADER, prefixes.join(","))
     }
 }
@@ -180,6 +181,9 @@ pub struct CurrentRound {
     pub last_outcome: Option<String>,
     /// The key that signs this aggregator's receipts.
     pub receipt_key: PublicKey,
+    /// The version of the policy, or 0. A device with a lower one fetches the chain.
+    #[serde(default)]
+    pub policy_version: u64,
     /// Set while results wait for devices to confirm that this reply is not behind their witness.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmation_nonce: Option<Digest>,

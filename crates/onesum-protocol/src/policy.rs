@@ -28,6 +28,15 @@ pub struct Policy {
     pub delegates: Vec<Delegate>,
 }
 
+impl Policy {
+    /// Appends `key` to `receipt_keys`, unless it is there.
+    pub fn add_receipt_key(&mut self, key: PublicKey) {
+        if self.receipt_keys.iter().all(|one| one.key != key) {
+            self.receipt_keys.push(key.into());
+        }
+    }
+}
+
 impl Hashable for Policy {
     const CONTEXT: &'static str = "onesum v3 policy";
 }
@@ -127,14 +136,14 @@ impl Trust {
         }
     }
 
-    /// Lists the keys whose receipts count in `round`, or with `None` in any round.
-    pub fn list_receipt_keys(&self, round: Option<RoundNumber>) -> Vec<PublicKey> {
+    /// Lists the keys whose receipts count in `round`.
+    pub fn list_receipt_keys(&self, round: RoundNumber) -> Vec<PublicKey> {
         let Some(policy) = self.policy() else {
             return self.receipt_keys.clone();
         };
         let is_valid = |one: &&ReceiptKey| {
             (one.last_rounds.as_ref())
-                .is_none_or(|rounds| round <= rounds.get(&self.task.id()).copied())
+                .is_none_or(|rounds| Some(&round) <= rounds.get(&self.task.id()))
         };
         Vec::from_iter(
             policy
@@ -143,6 +152,23 @@ impl Trust {
                 .filter(is_valid)
                 .map(|one| one.key),
         )
+    }
+
+    /// Lists the receipt keys of the trust file and of the policy, also the retired ones. Any of them may
+    /// have signed a watermark or a ledger mark.
+    pub fn list_known_receipt_keys(&self) -> Vec<PublicKey> {
+        let policy_keys = self
+            .policy()
+            .into_iter()
+            .flat_map(|policy| &policy.receipt_keys);
+        let added_keys = policy_keys
+            .map(|one| one.key)
+            .filter(|key| !self.receipt_keys.contains(key));
+        self.receipt_keys
+            .iter()
+            .copied()
+            .chain(added_keys)
+            .collect()
     }
 }
 

@@ -49,7 +49,7 @@ impl Receipt {
         if self.statement.task_digest != trust.task.for_round(self.statement.round).digest() {
             return Err(ReceiptError::WrongTask);
         }
-        Ok(self.verify(&trust.list_receipt_keys(Some(self.statement.round)))?)
+        Ok(self.verify(&trust.list_receipt_keys(self.statement.round))?)
     }
 }
 

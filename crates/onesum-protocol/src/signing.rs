@@ -136,7 +136,7 @@ define_byte_string!(
 pub enum SignatureError {
     #[error("the signature does not match")]
     Mismatch,
-    #[error("the signing key {0} is not in the trust file")]
+    #[error("the signing key {0} is not trusted for this statement")]
     UntrustedSigner(PublicKey),
 }
 

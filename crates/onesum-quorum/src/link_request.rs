@@ -1,4 +1,4 @@
-//! Completes a genesis, recovery or roster change that the owners have signed.
+//! Completes a genesis, recovery, roster change or policy that the owners have signed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
@@ -7,7 +7,8 @@ use onesum_log::{
     self as log, Command, LogState, RecoveryBase, RecoveryRequest, RosterChange, VerifiedState,
 };
 use onesum_protocol::{
-    Document, LinkProposal, OWNER_THRESHOLD, Roster, SignedLink, SigningKey, Trust, Vote,
+    Document, LinkProposal, OWNER_THRESHOLD, Roster, SignedLink, SignedPolicy, SigningKey, Trust,
+    Vote,
 };
 
 use crate::gather::{ask_replicas, gather_all};
@@ -115,6 +116,20 @@ impl Quorum {
                 self.complete_recovery(request).await
             }
         }
+    }
+
+    /// Returns a state that has `signed`, once a quorum has adopted it. It fails if the log has a later
+    /// link, or another policy of that version or a higher one.
+    pub async fn set_policy(&self, signed: &SignedPolicy) -> Result<VerifiedState, QuorumError> {
+        let plan_step = |state: VerifiedState| async move {
+            if state.chain().policy() == Some(signed) {
+                return Ok(Step::Done(state));
+            }
+            let command = Command::SetPolicy(Box::new(signed.clone()));
+            state.apply_command(&command)?;
+            Ok(Step::Propose(command))
+        };
+        self.advance_log(None, plan_step).await
     }
 
     async fn plan_roster_change(

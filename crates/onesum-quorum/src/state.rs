@@ -55,7 +55,7 @@ impl Quorum {
         let mut held = self.0.trust.lock();
         let (links, held_links) = (trust.task.links(), held.task.links());
         let is_same_history = is_in_history(held_links, links);
-        if is_same_history && held_links.len() >= links.len() {
+        if is_same_history && held.task.to_chain().rank() >= trust.task.to_chain().rank() {
             return;
         }
         if !is_same_history {
@@ -243,7 +243,8 @@ impl Quorum {
                 false => ReplicaError::OtherHistory,
             });
         }
-        if links.len() > held_links.len() {
+        let policy_version = (state.chain().policy()).map_or(0, |signed| signed.policy.version);
+        if (links.len(), policy_version) > (held_links.len(), trust.policy_version()) {
             *trust = Arc::new(advance_trust()?);
         }
         self.0.state.send_if_modified(|held| {

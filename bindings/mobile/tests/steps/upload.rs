@@ -177,7 +177,12 @@ fn forged_receipt_saves_nothing() {
     let mut app = App::create();
     let request = expect_request(app.prepare(ROUND, &generate_update(1)));
     app.fixture.receipt_key = app.fixture.enrolment_key.clone();
-    let lookup = expect_request(app.grant_receipt(&request, &get_entry(&request)));
+    // A later policy could have the key.
+    let epochs = expect_request(app.grant_receipt(&request, &get_entry(&request)));
+    assert!(epochs.url.ends_with("/epochs"), "{}", epochs.url);
+    let chain = app.fixture.trust.task.to_chain().to_bytes();
+    let repeated = expect_request(app.reply(&epochs, build_reply(200, chain)));
+    let lookup = expect_request(app.grant_receipt(&repeated, &get_entry(&request)));
     assert_ne!(get_host(&lookup), get_host(&request));
     assert_status(&app, UploadStatus::Pending);
 }

@@ -73,7 +73,7 @@ fn check_receipt_key(headers: &HeaderMap, receipt_key: PublicKey) -> RequestResu
         return Ok(());
     }
     let detail = format!(
-        "the aggregator signs receipts with key {receipt_key}, which is not in the {RECEIPT_KEYS_HEADER} header; install the task's current trust file, and repeat the upload"
+        "the aggregator signs receipts with key {receipt_key}, which is not in the {RECEIPT_KEYS_HEADER} header; fetch the task's chain, whose policy may list it, and repeat the upload"
     );
     Err(RequestError::new(ErrorCode::UntrustedReceiptKey, detail))
 }

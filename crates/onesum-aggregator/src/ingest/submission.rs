@@ -89,6 +89,7 @@ impl Submissions {
             announcement: announced.encoded.clone(),
             receipt_key: self.receipts.receipt_key.public_key(),
             last_outcome: head.last_certificate().map(encode_base64),
+            policy_version: head.trust.policy_version(),
             confirmation_nonce: head.find_confirmation_nonce(),
         })
     }

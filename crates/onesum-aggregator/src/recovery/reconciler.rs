@@ -159,7 +159,7 @@ impl Reconciler {
         }
         let evidence = self.collect_evidence(report.list_bound_states());
         let head = self.reconcile_ledger(&evidence).await?;
-        if self.quorum.get_trust().task.link_digest() != head.trust.task.link_digest() {
+        if self.quorum.get_trust().task.to_chain().rank() != head.trust.task.to_chain().rank() {
             record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
         }
         Ok(Some((evidence, head)))
@@ -172,7 +172,7 @@ impl Reconciler {
         let marks = self.marks.collect_marks(states.clone());
         let keys = [
             self.marks.list_used_keys(&marks),
-            self.trust.file().receipt_keys.clone(),
+            self.trust.get().list_known_receipt_keys(),
         ]
         .concat();
         let watermarks = (states.flat_map(|(_, state)| &state.watermarks))

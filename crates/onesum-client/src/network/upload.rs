@@ -171,6 +171,7 @@ impl Uploader<'_> {
                 continue;
             }
             self.is_round_checked = matches!(request, NextRequest::Send { .. });
+            let policy_version = self.trust.get_trust().policy_version();
             let reply = match request {
                 NextRequest::Send { .. } if self.is_budget_spent() => {
                     return Err(self.failover.summarize_failures());
@@ -204,6 +205,13 @@ impl Uploader<'_> {
                     self.may_restart = false;
                     self.failover.delay_url(error, None);
                     NextRequest::Send { offset: 0 }
+                }
+                // The policy that the refusal made this client fetch may list the key.
+                Err(error)
+                    if error.code() == Some(ErrorCode::UntrustedReceiptKey)
+                        && self.trust.get_trust().policy_version() > policy_version =>
+                {
+                    request
                 }
                 // Without a prefix anywhere, a lookup could only say to send from byte 0.
                 Err(error)

@@ -182,6 +182,7 @@ async fn an_uncertified_last_outcome_is_not_witnessed() {
         |mock: &Mock| serde_json::from_slice::<CurrentRound>(&mock.describe_open_round()).unwrap();
     let reply = CurrentRound {
         confirmation_nonce: None,
+        policy_version: 0,
         last_outcome: parse(&forged).last_outcome,
         ..parse(&mock)
     };

@@ -275,12 +275,13 @@ impl Head {
     /// because a restore of etcd can raise its revision.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let get_progress = |head: &Self| (head.open_round(), head.clock.value.tick_count);
+        let measure_chain =
+            |head: &Self| (head.trust.task.links().len(), head.trust.policy_version());
         self.clock.version < other.clock.version
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
             || self.map.value.version < other.map.value.version
-            || self.trust.task.links().len() < other.trust.task.links().len()
-                && other.links.has_epoch_link()
+            || measure_chain(self) < measure_chain(other) && other.links.has_epoch_link()
             || (self.rollback.is_none()
                 && other.rollback.is_some()
                 && !other.links.awaits_recovery())

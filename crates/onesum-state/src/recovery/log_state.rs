@@ -31,7 +31,7 @@ pub async fn complete_pending_link(
 }
 
 /// Records the latest state that `quorum` has seen, and its chain. Returns whether the chain that this
-/// process had read lacked a link.
+/// process had read lacked a link or the policy.
 ///
 /// It fails with [`LedgerMismatch::LostEpoch`] if that state is of a later epoch than the ledger.
 pub async fn record_log_state(
@@ -42,8 +42,10 @@ pub async fn record_log_state(
     let Some(state) = quorum.get_state() else {
         return Ok(false);
     };
-    let is_known = (trust.get_links())
-        .is_some_and(|links| links.trust.task.link_digest() == Some(state.state().link_digest));
+    let is_known = (trust.get_links()).is_some_and(|links| {
+        links.trust.task.link_digest() == Some(state.state().link_digest)
+            && links.trust.task.policy() == state.chain().policy()
+    });
     if is_known {
         store_log_state(ledger, state.certified()).await?;
     } else {

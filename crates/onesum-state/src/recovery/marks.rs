@@ -261,7 +261,11 @@ impl LedgerMarks {
     fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
         let mut marks: Vec<_> = marks.values().flatten().collect();
         marks.sort_by_key(|held| held.statement.sequence);
-        marks.pop_if(|highest| highest.verify(&self.trust.file().receipt_keys).is_err());
+        marks.pop_if(|highest| {
+            highest
+                .verify(&self.trust.get().list_known_receipt_keys())
+                .is_err()
+        });
         (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
     }
 
@@ -275,7 +279,9 @@ impl LedgerMarks {
             let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
                 continue;
             };
-            let is_authentic = held.verify(&self.trust.file().receipt_keys).is_ok();
+            let is_authentic = held
+                .verify(&self.trust.get().list_known_receipt_keys())
+                .is_ok();
             let keys = [vec![held.signer], marked.earlier_keys].concat();
             for key in &keys {
                 if (is_authentic || named_keys.contains(key)) && !used_keys.contains(key) {
@@ -311,7 +317,10 @@ impl LedgerMarks {
         held: &Option<Signed<LedgerMark>>,
     ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
         (held.as_ref())
-            .and_then(|held| held.verify(&self.trust.file().receipt_keys).ok())
+            .and_then(|held| {
+                held.verify(&self.trust.get().list_known_receipt_keys())
+                    .ok()
+            })
             .filter(|mark| mark.task_digest == self.get_epoch_digest())
             .map(|mark| LedgerSummary::decode(&mark.content))
             .transpose()
@@ -382,7 +391,10 @@ impl LedgerMarks {
     pub fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
         let is_current = |mark: &LedgerMark| mark.task_digest == self.get_epoch_digest();
         let latest = (marks.values().flatten())
-            .filter_map(|held| held.verify(&self.trust.file().receipt_keys).ok())
+            .filter_map(|held| {
+                held.verify(&self.trust.get().list_known_receipt_keys())
+                    .ok()
+            })
             .max_by_key(|mark| (is_current(mark), mark.sequence))
             .filter(|mark| !is_current(mark))?;
         LedgerSummary::decode(&latest.content).ok()
@@ -392,7 +404,10 @@ impl LedgerMarks {
     pub fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
             .filter(|held| held.statement.task_digest != self.get_epoch_digest())
-            .filter_map(|held| held.verify(&self.trust.file().receipt_keys).ok())
+            .filter_map(|held| {
+                held.verify(&self.trust.get().list_known_receipt_keys())
+                    .ok()
+            })
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
             .map(|marked| marked.lineage)
             .collect()
@@ -417,7 +432,11 @@ impl LedgerMarks {
                     (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
                 }
             };
-            !self.trust.file().receipt_keys.contains(&held.signer)
+            !self
+                .trust
+                .get()
+                .list_known_receipt_keys()
+                .contains(&held.signer)
                 && !LedgerSummary::decode(&held.statement.content).is_ok_and(is_included)
                 && held.verify(&[held.signer]).is_ok()
         };

@@ -10,12 +10,14 @@ use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct RotationArguments {
-    /// The directory from `onesum init`
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
-    /// Second step, once devices have the new trust file: give the aggregators the new key
-    #[arg(long)]
+    #[command(flatten)]
+    roster: roster::Arguments,
+    /// Second step, once the policy has the new key: give it to the aggregators
+    #[arg(long, conflicts_with = "retire")]
     activate: bool,
+    /// Last step, once every aggregator has restarted: end the earlier keys' receipts with the open round
+    #[arg(long)]
+    retire: bool,
 }
 
 #[derive(clap::Args)]
@@ -33,14 +35,21 @@ pub struct UpgradeArguments {
 }
 
 pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
-    let mut deployment = Deployment::open(&arguments.directory)?;
     if arguments.activate {
-        let next_step = "and restart the aggregators one at a time";
+        let next_step = "and restart the aggregators one at a time; --retire then ends the old key";
+        let mut deployment = Deployment::open(&arguments.roster.directory)?;
         return report_step(&deployment.activate_receipt_key()?, next_step);
     }
-    let next_step = "give trust.toml to every device, restart the aggregators one at a time, and \
-                     run this command with --activate";
-    report_step(&deployment.stage_receipt_key()?, next_step)
+    if arguments.retire {
+        (arguments.roster).run_change(async |deployment, options| {
+            deployment.retire_receipt_keys(options).await
+        })?;
+        print_line("The earlier keys' receipts count in no round after the open one.")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let paths = (arguments.roster)
+        .run_change(async |deployment, options| deployment.stage_receipt_key(options).await)?;
+    report_step(&paths, "and run this command with --activate")
 }
 
 pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCode> {

@@ -267,7 +267,10 @@ fn removed_aggregator_frees_its_port_and_gets_no_new_secret() {
     // The store and the etcd member of this host have higher ports.
     add_aggregator("host-a", "127.0.1.1");
 
-    workspace.expect_success("rotate-receipt-key task");
+    // Staging needs running replicas, so the current key stands for a staged one.
+    let [key, staged_key] = ["receipt.key", "receipt.staged.key"]
+        .map(|name| workspace.resolve("task/authority").join(name));
+    fs::copy(key, staged_key).unwrap();
     workspace.expect_success("rotate-receipt-key task --activate");
     for removed_path in ["first", "host-a/aggregator-0"] {
         assert!(!workspace.resolve("task/hosts").join(removed_path).exists());

@@ -1,64 +1,15 @@
-//! What devices and auditors are told after a loss of files or a key rotation.
+//! What devices and auditors are told after a loss of files.
 
 use std::fs;
 
-use onesum_client::{Client, ClientError, Wait};
+use onesum_client::Wait;
 use onesum_cluster::Backend;
+use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{ModelDigest, RoundNumber};
 
 use crate::copies::{assert_round_is_in_gap, stop_nodes, wait_for_epoch};
 use crate::harness::{AGGREGATORS, Service, build_options, empty_directory};
-use crate::support::{build_client_options, list_files};
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_device_without_the_new_receipt_key_does_not_become_a_member() {
-    let mut service = Service::start(build_options(Backend::Local)).await;
-    let round = service.wait_for_round(1).await.round;
-    let phone = service.prepare_phones(&round, 1).remove(0);
-    let build_client = |service: &Service| {
-        let (trust, urls) = (
-            service.workspace.read_trust(),
-            service.cluster.get_aggregator_urls(),
-        );
-        Client::with_options(trust, urls, build_client_options()).unwrap()
-    };
-    let old_client = build_client(&service);
-    service.kill_nodes(&AGGREGATORS);
-    for command in [
-        "rotate-receipt-key task",
-        "rotate-receipt-key task --activate",
-    ] {
-        service.workspace.expect_success(command);
-    }
-    service.start_nodes().await;
-
-    let open = old_client.fetch_open_round().await.unwrap();
-    assert!(matches!(
-        open.bind_model(ModelDigest::NONE),
-        Err(ClientError::UntrustedReceiptKey(_))
-    ));
-    // The announcement for this upload still named the old key.
-    let error = old_client.upload(&phone.upload).await.unwrap_err();
-    assert_eq!(
-        error.code(),
-        Some(ErrorCode::UntrustedReceiptKey),
-        "{error}"
-    );
-
-    let (client, device_id) = (
-        build_client(&service),
-        phone.upload.ticket.entry.device_id(),
-    );
-    assert_eq!(
-        client
-            .fetch_receipt(round.number(), device_id)
-            .await
-            .unwrap(),
-        None
-    );
-    client.upload(&phone.upload).await.unwrap();
-}
+use crate::support::list_files;
 
 /// Ends rounds 1 to 4. Every store then loses the files of rounds 2 and 3, and the certificate of round 2.
 async fn start_with_lost_rounds() -> Service {

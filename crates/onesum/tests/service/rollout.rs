@@ -5,7 +5,11 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use onesum_client::npy;
+
+use onesum_client::ClientError;
 use onesum_cluster::{Backend, InitOptions};
+use onesum_protocol::ModelDigest;
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{Announcement, Digest, Document, Receipt, Trust};
 use onesum_testing::wait_until_async;
@@ -36,38 +40,86 @@ impl Service {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn receipt_key_changes_during_a_round() {
+async fn receipt_key_changes_during_a_round_for_devices_with_their_first_trust_file() {
     let mut service = Service::start(build_options(Backend::Local)).await;
+    let (client, first_trust) = (
+        service.build_client(),
+        service.workspace.read_text("task/trust.toml"),
+    );
+    service.workspace.write_file("first.toml", first_trust);
     let old_cohort = service.fill_round(1, FLOOR).await;
     service.publish_round(&old_cohort).await;
-    service.run_client_command("result 1 --output bundle --wait");
+    service.run_client_command("result 1 --output old-bundle --wait");
     let mut cohort = service.fill_round(2, FLOOR / 2).await;
+    let old_key = fs::read(service.workspace.resolve("task/authority/receipt.key")).unwrap();
 
-    let (workspace, command) = (&service.workspace, "rotate-receipt-key task");
-    workspace.write_file("old.receipt", old_cohort.receipts[0].to_bytes());
-    workspace.expect_failure(&format!("{command} --activate"), 1, "without --activate");
-    workspace.expect_success(command);
-    workspace.expect_success(command);
-    let trust = workspace.read_trust();
-    assert_eq!(trust.receipt_keys.len(), 2);
-
-    let client = service.build_client();
+    let command = "rotate-receipt-key task";
+    (service.workspace).expect_failure(&format!("{command} --activate"), 1, "without --activate");
+    // Each client learns of the policy only when an aggregator refuses its upload.
     for option in ["", "--activate"] {
         (service.workspace).expect_success(&format!("{command} {option}"));
         let phones = service.prepare_phones(&cohort.round, FLOOR / 4);
-        let restart = async || service.restart_in_turn(&AGGREGATORS).await;
-        cohort.upload_during(&client, &phones, restart).await;
+        let rotate = async || match option {
+            "" => _ = service.workspace.expect_success(command),
+            _ => service.restart_in_turn(&AGGREGATORS).await,
+        };
+        cohort.upload_during(&client, &phones, rotate).await;
     }
+    cohort
+        .upload_all(&client, &service.prepare_phones(&cohort.round, 1))
+        .await;
+    service
+        .workspace
+        .expect_success(&format!("{command} --retire"));
     service.publish_round(&cohort).await;
 
-    let last_receipt = cohort.receipts.last().unwrap();
-    last_receipt.verify(&trust.receipt_keys[1..]).unwrap();
-    for receipt in &cohort.receipts {
-        receipt.verify_receipt(&trust).unwrap();
+    let (workspace, trust) = (&service.workspace, service.fetch_trust().await);
+    assert_eq!((trust.policy_version(), trust.receipt_keys.len()), (2, 2));
+    let receipts = [
+        &old_cohort.receipts[0],
+        &cohort.receipts[0],
+        cohort.receipts.last().unwrap(),
+    ];
+    assert_eq!(
+        receipts.map(|one| one.signer),
+        [0, 0, 1].map(|index| trust.receipt_keys[index])
+    );
+    for (receipt, bundle) in receipts.into_iter().zip(["old-bundle", "bundle", "bundle"]) {
+        workspace.write_file("receipt", receipt.to_bytes());
+        let options = "--trust first.toml --receipt receipt";
+        workspace.expect_success(&format!(
+            "result {} --output fetched {options} --url {}",
+            receipt.statement.round,
+            service.get_url()
+        ));
+        if !workspace.resolve(bundle).exists() {
+            fs::rename(workspace.resolve("fetched"), workspace.resolve(bundle)).unwrap();
+        }
+        workspace.expect_success(&format!("verify {bundle} {options}"));
     }
-    (service.workspace)
-        .expect_success("verify bundle --trust task/trust.toml --receipt old.receipt");
-    old_cohort.assert_published(&service.build_client()).await;
+
+    // An aggregator with the retired key gets no upload in the next round.
+    workspace.write_file("task/aggregator-0/receipt.key", old_key);
+    service.restart_in_turn(&AGGREGATORS[..1]).await;
+    let (round, client) = (
+        service.wait_for_round(3).await.round,
+        service.build_client_of(vec![service.get_url()]),
+    );
+    let open_round = client.fetch_open_round().await.unwrap();
+    assert!(matches!(
+        open_round.bind_model(ModelDigest::NONE),
+        Err(ClientError::UntrustedReceiptKey(_))
+    ));
+    let phone = service.prepare_phones(&round, 1).remove(0);
+    let error = client.upload(&phone.upload).await.unwrap_err();
+    assert_eq!(
+        error.code(),
+        Some(ErrorCode::UntrustedReceiptKey),
+        "{error}"
+    );
+    let receipt = client.fetch_receipt(round.number(), phone.upload.ticket.entry.device_id());
+    assert_eq!(receipt.await.unwrap(), None);
+    service.build_client().upload(&phone.upload).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

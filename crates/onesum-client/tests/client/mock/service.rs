@@ -257,6 +257,7 @@ impl Mock {
         let (round, remaining) = self.state.lock().locate_open_round();
         let confirmation_nonce = self.state.lock().confirmation_nonce;
         let current = CurrentRound {
+            policy_version: 0,
             confirmation_nonce,
             round,
             duration_ms: ROUND_DURATION.as_millis() as u64,

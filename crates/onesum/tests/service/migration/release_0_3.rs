@@ -220,9 +220,6 @@ pub async fn start_on_adopted_ledger(workspace: Workspace) -> Service {
 async fn check_migrated_deployment(workspace: Workspace, abandoned_round: u64, first_round: u64) {
     let service = start_on_adopted_ledger(workspace).await;
     let workspace = &service.workspace;
-    workspace.expect_success(
-        "verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",
-    );
     assert_result(&service, 1, read_expected_sum(workspace)).await;
     assert_abandoned(&service, abandoned_round);
     check_next_round(&service, first_round).await;
@@ -230,6 +227,7 @@ async fn check_migrated_deployment(workspace: Workspace, abandoned_round: u64, f
 
 /// Finishes the first round after the migration with one member, and audits the whole task.
 async fn check_next_round(service: &Service, first_round: u64) {
+    service.workspace.expect_success("verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",);
     assign_model(service, "models/1", first_round);
     assert_revocation(service, "--model models/1");
     run_device_command(
