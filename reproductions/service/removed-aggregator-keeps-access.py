@@ -1,12 +1,13 @@
-"""The certificate of an aggregator that was removed, as after a theft of its key, opens no store.
+"""The certificate of an aggregator that was revoked, as after a theft of its key, opens no store.
 
 The control presents no certificate.
 """
 
 import http.client
 import ssl
+import subprocess
 
-from harness import BASE_PORT, BINARY, IS_CONTROL, Deployment, require, run_test
+from harness import BASE_PORT, BINARY, IS_CONTROL, Deployment, run_test
 
 STORE_PORT = BASE_PORT + 7
 
@@ -15,10 +16,6 @@ def test(workspace):
     deployment = Deployment(workspace, BINARY)
     deployment.initialize("--backend", "cluster", "--tls")
     directory = deployment.directory
-    tables = (directory / "nodes.toml").read_text().split("[[node]]")
-    remaining_tables = [table for table in tables if '"aggregator-2"' not in table]
-    require(len(remaining_tables) == len(tables) - 1, "nodes.toml must list aggregator-2 once")
-    (directory / "nodes.toml").write_text("[[node]]".join(remaining_tables))
     deployment.start(120)
 
     context = ssl.create_default_context(cafile=directory / "authority/tls-authority.pem")
@@ -26,6 +23,8 @@ def test(workspace):
         context.load_cert_chain(
             directory / "aggregator-2/client.pem", directory / "aggregator-2/client.key"
         )
+    command = [BINARY, "revoke-node", directory, "aggregator-2"]
+    subprocess.run(command, check=True, capture_output=True)
     connection = http.client.HTTPSConnection("127.0.0.1", STORE_PORT, context=context, timeout=30)
     connection.connect()
     try:
@@ -35,7 +34,7 @@ def test(workspace):
         status = connection.getresponse().status
     except (ssl.SSLError, ConnectionError):
         return None
-    return status == 200 and "expected a refusal; actual: the removed aggregator lists the blobs"
+    return status == 200 and "expected a refusal; actual: the revoked aggregator lists the blobs"
 
 
 run_test(test)

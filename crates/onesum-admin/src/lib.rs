@@ -31,6 +31,7 @@ pub use configuration::ConfigurationChange;
 pub use error::AdminError;
 pub use format::FormatStatus;
 pub use inspection::ReplicaInspection;
+pub use links::sign_policy;
 pub use plan::{PlannedStore, StoragePlan};
 pub use removal::LostResults;
 pub use repair::RepairMode;

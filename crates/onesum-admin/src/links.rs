@@ -67,7 +67,7 @@ impl VerifiedLedger<'_> {
     }
 
     /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
-    /// `edit` also gets the open round. It signs nothing if the current owners have signed the same policy.
+    /// `edit` also gets the open round. It changes nothing if the current owners have signed the same policy.
     pub async fn change_policy(
         &self,
         owner_keys: [&SigningKey; OWNER_THRESHOLD],
@@ -77,24 +77,14 @@ impl VerifiedLedger<'_> {
         let trust = state
             .to_trust(marks.trust.file())
             .map_err(StateError::from)?;
-        let mut policy = trust.draft_policy();
-        edit(&mut policy, self.read_head().await?.open_round());
+        let open_round = self.read_head().await?.open_round();
+        let signed = sign_policy(&trust, owner_keys, |policy| edit(policy, open_round))?;
         let renumbered = Policy {
             version: trust.policy_version(),
-            ..policy.clone()
+            ..signed.policy.clone()
         };
         if trust.policy() != Some(&renumbered) {
-            let owners = index_owner_keys(&state.state().roster, owner_keys)?;
-            let owner_votes = owners
-                .map(|(index, key)| Vote::sign(&policy, index, key))
-                .into();
-            state = marks
-                .quorum
-                .set_policy(&SignedPolicy {
-                    policy,
-                    owner_votes,
-                })
-                .await?;
+            state = marks.quorum.set_policy(&signed).await?;
         }
         record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
         Ok(state.to_trust(&trust).map_err(StateError::from)?)
@@ -114,6 +104,27 @@ impl VerifiedLedger<'_> {
         };
         (run_transaction(&*self.marks.ledger, &self.marks.trust, plan_request).await).map(drop)
     }
+}
+
+/// Signs the next policy of `trust`, after `edit`.
+pub fn sign_policy(
+    trust: &Trust,
+    owner_keys: [&SigningKey; OWNER_THRESHOLD],
+    edit: impl FnOnce(&mut Policy),
+) -> Result<SignedPolicy> {
+    let mut policy = trust.draft_policy();
+    edit(&mut policy);
+    let owners = index_owner_keys(
+        trust.task.roster().ok_or(StateError::LinkPending)?,
+        owner_keys,
+    )?;
+    let owner_votes = owners
+        .map(|(index, key)| Vote::sign(&policy, index, key))
+        .into();
+    Ok(SignedPolicy {
+        policy,
+        owner_votes,
+    })
 }
 
 /// Pairs each key with its index among the owner keys of `roster`.

@@ -56,6 +56,18 @@ pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
 pub const ADDRESSES_FILE: &str = "addresses.toml";
 /// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
+/// In the authority's directory: a copy of each aggregator's client certificate, by the aggregator's name.
+pub const CLIENT_CERTIFICATES_DIRECTORY: &str = "certificates";
+/// In the authority's directory: every certificate that `onesum revoke-node` has revoked.
+pub const REVOKED_CERTIFICATES_FILE: &str = "revoked.pem";
+/// In an etcd member's directory: the revocation list of those certificates, once there are any.
+pub const REVOCATION_LIST_FILE: &str = "revoked.crl";
+/// In a store's directory: the directory of the next two files.
+pub const POLICY_DIRECTORY: &str = "policy";
+/// The keys from which a store verifies a policy.
+pub const TRUST_ANCHOR_FILE: &str = "policy/anchor.bin";
+/// The certificates that a store refuses.
+pub const REVOCATIONS_FILE: &str = "policy/revocations.bin";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 

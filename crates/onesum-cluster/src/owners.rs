@@ -31,6 +31,11 @@ impl Deployment {
             roster.authorities.owner_keys = owner_keys
         }))
         .await?;
+        // A policy of the new owners outranks any that the old keys could still sign.
+        let ledger = session.admin.verify_ledger().await?;
+        ledger
+            .change_policy([&new_keys[0], &new_keys[1]], |_, _| ())
+            .await?;
         for (path, key) in paths.iter().zip(&new_keys) {
             files::replace_files(slice::from_ref(path), &key.to_file_bytes(), Mode::Secret)?;
         }

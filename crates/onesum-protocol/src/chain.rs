@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// What the first trust file pins.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TrustAnchor {
     /// The file's task digest.
     pub deployment_id: Digest,
@@ -16,6 +16,11 @@ pub struct TrustAnchor {
     pub authorities: Authorities,
     /// The key that signs device credentials.
     pub enrolment_key: PublicKey,
+}
+
+impl crate::Document for TrustAnchor {
+    const NAME: &'static str = "trust anchor";
+    const MAGIC: [u8; 4] = *b"1STA";
 }
 
 /// Links whose signatures and order have been verified from a [`TrustAnchor`].

@@ -9,10 +9,12 @@ pub mod error;
 mod import_tests;
 pub mod ledger;
 pub mod metered;
+mod policy_delivery;
 pub mod recovery;
 mod replica_addresses;
 pub mod retry;
 
 pub use access::{ClusterAccess, Dependencies, UnreachableLedger, WallClock, read_key_file};
 pub use error::{LedgerMismatch, StateError, StepError};
+pub use policy_delivery::list_store_urls;
 pub use replica_addresses::ReplicaAddresses;

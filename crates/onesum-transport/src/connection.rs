@@ -28,6 +28,7 @@ use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
 use crate::low_priority::LowPriorityQueue;
 use crate::peer_stream::PeerStream;
+use crate::revoked_certificates::RevokedCertificates;
 use crate::self_wake::absorb_self_wakes;
 use crate::shared_stream::SharedStream;
 use crate::tls::TlsAcceptor;
@@ -56,6 +57,7 @@ pub(crate) struct ConnectionHandler {
     pub(crate) acceptor: Option<TlsAcceptor>,
     pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
+    pub(crate) revoked: RevokedCertificates,
 }
 
 impl ConnectionHandler {
@@ -76,10 +78,21 @@ impl ConnectionHandler {
             });
             let mut stream = PeerStream::<Box<dyn Socket>>::new(Box::new(observed_socket));
             let mut result = self.accept_tls(&mut stream).await;
+            let certificate_digest = stream.hash_peer_certificate();
             let stream = SharedStream::new(stream);
             if result.is_ok() {
                 // A future has room for its largest state, even while its connection lingers.
-                result = Box::pin(self.serve_http(&stream, &activity)).await;
+                let serving = Box::pin(async {
+                    tokio::select! {
+                     biased;
+                     () = self.revoked.wait_for_revocation(certificate_digest) => None,
+                     result = self.serve_http(&stream, &activity) => Some(result),
+                    }
+                });
+                let Some(served) = serving.await else {
+                    return tracing::debug!("closed a connection whose certificate is revoked");
+                };
+                result = served;
             }
             if let Err(error) = result {
                 tracing::debug!(%error, "connection failed");
@@ -262,6 +275,7 @@ mod tests {
                 acceptor: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
+                revoked: RevokedCertificates::default(),
             });
             let queue = Arc::new(EvictionQueue::new(MAX_CONNECTIONS));
             Self {

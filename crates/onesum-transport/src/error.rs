@@ -27,6 +27,8 @@ pub enum TransportError {
     Client(reqwest::Error),
     #[error("cannot issue a certificate: {0}")]
     Certificate(rcgen::Error),
+    #[error("the text has no valid PEM certificate")]
+    InvalidCertificate,
     #[error("the server's threads failed: {0}")]
     Runtime(std::io::Error),
 }

@@ -67,6 +67,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerStream<S> {
         (self.session, self.unread, self.unsent) = Default::default();
     }
 
+    pub(crate) fn hash_peer_certificate(&self) -> Option<[u8; 32]> {
+        self.session.as_ref()?.hash_peer_certificate()
+    }
+
     /// Lends the available plaintext to `consume`, piece by piece, until it takes less than a piece.
     /// `consume` returns the length of the prefix that it took, and the rest stays in the stream.
     ///

@@ -1,12 +1,15 @@
 //! A private certificate authority for the links between nodes.
 //!
 //! Certificates use ECDSA P-256, which every TLS stack accepts. They are valid from 1975 to 4096,
-//! so no link depends on a clock; to revoke one, replace the authority.
+//! so no link depends on a clock. A policy revokes one by its digest, and a revocation list by its serial number.
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256, RevokedCertParams, date_time_ymd,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use zeroize::Zeroizing;
 
 use crate::TransportError;
@@ -103,6 +106,48 @@ impl Authority {
             private_key_pem: Zeroizing::new(key.serialize_pem()),
         })
     }
+
+    /// Returns a revocation list in PEM, which has every certificate in `certificates_pem` and never expires.
+    pub fn build_revocation_list(&self, certificates_pem: &str) -> Result<String, TransportError> {
+        let (this_update, next_update) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
+        let describe_certificate = |certificate: CertificateDer| {
+            Some(RevokedCertParams {
+                serial_number: webpki::EndEntityCert::try_from(&certificate)
+                    .ok()?
+                    .serial()
+                    .to_vec()
+                    .into(),
+                revocation_time: this_update,
+                reason_code: None,
+                invalidity_date: None,
+            })
+        };
+        let revoked_certs: Option<Vec<_>> =
+            CertificateDer::pem_slice_iter(certificates_pem.as_bytes())
+                .map(|certificate| describe_certificate(certificate.ok()?))
+                .collect();
+        let revoked_certs = revoked_certs.ok_or(TransportError::InvalidCertificate)?;
+        let list = CertificateRevocationListParams {
+            this_update,
+            next_update,
+            crl_number: (revoked_certs.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        // The authority's certificate lacks this usage. etcd reads only the list's serial numbers.
+        let mut parameters = build_authority_parameters();
+        parameters.key_usages.push(KeyUsagePurpose::CrlSign);
+        (list.signed_by(&Issuer::new(parameters, self.issuer.key())))
+            .and_then(|list| list.pem())
+            .map_err(TransportError::Certificate)
+    }
+}
+
+/// Returns the digest by which a server [refuses](crate::RevokedCertificates) the first certificate in `pem`.
+pub fn hash_certificate(pem: &str) -> Result<[u8; 32], TransportError> {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes());
+    Ok(blake3::hash(&certificate.map_err(|_| TransportError::InvalidCertificate)?).into())
 }
 
 fn generate_key() -> Result<KeyPair, TransportError> {

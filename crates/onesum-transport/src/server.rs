@@ -19,6 +19,7 @@ use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::connection::ConnectionHandler;
 use crate::eviction::{EvictionQueue, Evictor};
 use crate::low_priority::LowPriorityQueue;
+use crate::revoked_certificates::RevokedCertificates;
 use crate::{ServerTls, TlsAcceptor, TransportError};
 
 /// The default of [`ServerConfig::max_connections`].
@@ -68,6 +69,7 @@ pub struct Server {
     slots: Arc<Semaphore>,
     spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
+    revoked: RevokedCertificates,
 }
 
 impl Server {
@@ -90,6 +92,7 @@ impl Server {
             local_address: listener.local_addr().map_err(map_error)?,
             listener,
             acceptor,
+            revoked: RevokedCertificates::default(),
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
@@ -101,6 +104,11 @@ impl Server {
     /// Returns the bound address, with the port that the kernel selected.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the set of client certificates that this server refuses, which starts empty.
+    pub fn get_revoked_certificates(&self) -> RevokedCertificates {
+        self.revoked.clone()
     }
 
     /// Serves `router` until `shutdown` is cancelled, then finishes the requests in flight and
@@ -139,6 +147,7 @@ impl Server {
             acceptor: self.acceptor.clone(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
+            revoked: self.revoked.clone(),
         });
         let connections = TaskTracker::new();
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {

@@ -50,6 +50,11 @@ impl TlsSession {
         self.connection.is_handshaking()
     }
 
+    /// Returns the BLAKE3 digest of the peer's certificate, if it has presented one.
+    pub(crate) fn hash_peer_certificate(&self) -> Option<[u8; 32]> {
+        Some(blake3::hash(self.connection.peer_certificates()?.first()?).into())
+    }
+
     /// Whether the peer has sent `close_notify`.
     pub(crate) fn has_peer_closed(&self) -> bool {
         self.has_peer_closed

@@ -66,7 +66,9 @@ enum Command {
     RemoveStore(commands::repair::RemovalArguments),
     /// Issue a TLS certificate for a load balancer
     IssueCertificate(commands::issue_certificate::Arguments),
-    /// Replace the key that signs receipts, in two steps
+    /// Remove a compromised aggregator, and revoke its certificate
+    RevokeNode(commands::revoke_node::Arguments),
+    /// Replace the key that signs receipts; devices keep their trust file
     RotateReceiptKey(commands::rollout::RotationArguments),
     /// Replace the enclave binary; devices keep their trust file
     UpgradeEnclave(commands::rollout::UpgradeArguments),
@@ -170,6 +172,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Configure(arguments) => commands::configure::run(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),
+        Command::RevokeNode(arguments) => commands::revoke_node::run(arguments),
         Command::RotateReceiptKey(arguments) => commands::rollout::run_key_rotation(arguments),
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),
         Command::ReplaceReplica(arguments) => commands::roster::run_replacement(arguments),

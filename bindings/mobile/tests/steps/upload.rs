@@ -180,7 +180,7 @@ fn forged_receipt_saves_nothing() {
     // A later policy could have the key.
     let epochs = expect_request(app.grant_receipt(&request, &get_entry(&request)));
     assert!(epochs.url.ends_with("/epochs"), "{}", epochs.url);
-    let chain = app.fixture.trust.task.to_chain().to_bytes();
+    let chain = onesum_protocol::Document::to_bytes(&app.fixture.trust.task.to_chain());
     let repeated = expect_request(app.reply(&epochs, build_reply(200, chain)));
     let lookup = expect_request(app.grant_receipt(&repeated, &get_entry(&request)));
     assert_ne!(get_host(&lookup), get_host(&request));

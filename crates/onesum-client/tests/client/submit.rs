@@ -405,7 +405,10 @@ async fn an_untrusted_receipt_key_leaves_the_update_unused() {
     let error = (crate::witness::submit_value(&mock, &device, 1).await).unwrap_err();
     assert_eq!(mock.count_members(), 0);
     assert!(device.load_history().unwrap().attempts().is_empty());
-    assert!(error.to_string().contains("policy or trust file"), "{error}");
+    assert!(
+        error.to_string().contains("policy or trust file"),
+        "{error}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,7 +73,11 @@ impl AccessPolicy {
 
     /// Permits the files that a store's config names.
     pub fn for_store(config: &StoreConfig) -> Self {
-        Self::for_server(&config.server, &config.directory)
+        let mut policy = Self::for_server(&config.server, &config.directory);
+        if Path::new(layout::POLICY_DIRECTORY).exists() {
+            policy.allow_directory(layout::POLICY_DIRECTORY.as_ref());
+        }
+        policy
     }
 
     /// Permits running `program`, reading the member's directory and writing its data directory.

@@ -28,6 +28,7 @@ use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version,
 use onesum_storage::{StoreAddress, StoreId, VolumeOpener};
 
 use crate::files::Mode;
+use crate::node_files::write_trust_anchor;
 use crate::storage_plan::apply_pending_format;
 use crate::{ClusterError, Deployment, Role, layout};
 use aggregators::AggregatorFiles;
@@ -199,6 +200,11 @@ impl Deployment {
         }
         if needs_permits {
             self.permit_genesis(&genesis, writes)?;
+            for store in self.spec.topology.select_nodes(Role::Store) {
+                let path =
+                    write_trust_anchor(&store.resolve_directory(&self.directory), &self.trust)?;
+                writes.report_write(MigrationWrite::File(path))?;
+            }
         }
         self.trust.has_models = Some(has_models);
         if writes.file_count > 0 || self.trust != old_trust {

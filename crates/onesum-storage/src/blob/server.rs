@@ -41,6 +41,7 @@ pub struct StoreConfig {
 
 /// A bound store server.
 pub struct StoreServer {
+    extra_routes: Router,
     server: Server,
     directory: PathBuf,
 }
@@ -67,7 +68,18 @@ impl StoreServer {
         Ok(Self {
             server: server.map_err(|error| BlobError::Configuration(format_error_chain(&error)))?,
             directory: config.directory.clone(),
+            extra_routes: Router::new(),
         })
+    }
+
+    /// Returns the set of client certificates that this server refuses.
+    pub fn get_revoked_certificates(&self) -> onesum_transport::RevokedCertificates {
+        self.server.get_revoked_certificates()
+    }
+
+    /// Serves `extra_routes` as well.
+    pub fn set_extra_routes(&mut self, extra_routes: Router) {
+        self.extra_routes = extra_routes;
     }
 
     /// Returns the bound address, with the port that the kernel selected.
@@ -88,7 +100,8 @@ impl StoreServer {
             .route(LIST_PATH, get(list_blobs))
             .route(LABEL_PATH, get(get_label).put(put_label))
             .route("/healthz", get(check_health))
-            .with_state(DirectoryVolume::new(&self.directory));
+            .with_state(DirectoryVolume::new(&self.directory))
+            .merge(self.extra_routes);
         // With more threads, each part of a body wakes an idle one, which adds about 30% to the
         // CPU time of a put. Hashing and file I/O still run on threads of their own.
         let serving = self

@@ -30,6 +30,7 @@ pub mod recover;
 pub mod repair;
 pub mod result;
 pub mod revoke;
+pub mod revoke_node;
 pub mod rollout;
 pub mod roster;
 pub mod schema;

@@ -1,5 +1,7 @@
 //! `onesum aggregator`, `enclave`, `store` and `etcd`: one node in the foreground.
 
+use std::fs;
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -8,11 +10,13 @@ use std::time::Duration;
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
-    AccessPolicy, ClusterError, Confinement, WritableDirectories, confine_node, find_etcd_program,
-    layout, measure_memory_share, read_toml,
+    AccessPolicy, ClusterError, Confinement, WritableDirectories, add_revocation_list,
+    confine_node, find_etcd_program, layout, measure_memory_share, read_toml,
 };
 use onesum_launcher::LauncherConfig;
-use onesum_storage::{LedgerConfig, StoreConfig};
+use onesum_policy::PolicyGuard;
+use onesum_protocol::{Document, TrustAnchor};
+use onesum_storage::{LedgerConfig, StoreConfig, StoreServer};
 use onesum_transport::{ServerConfig, raise_open_file_limit};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
@@ -88,14 +92,38 @@ pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let directories = arguments.confine_process(&AccessPolicy::for_store(&config))?;
     // One thread serves every connection, while up to hundreds do file I/O and allocate little.
     heap::use_single_arena();
-    let serving = serve_node(config, onesum_storage::run_store);
+    let serving = serve_node(config, serve_store);
     runtime::block_on(watch_directories(directories, serving))
+}
+
+async fn serve_store(config: StoreConfig, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let mut server = StoreServer::bind(&config).await?;
+    match fs::read(layout::TRUST_ANCHOR_FILE) {
+        Ok(bytes) => {
+            let (path, revoked) = (layout::REVOCATIONS_FILE, server.get_revoked_certificates());
+            let guard = PolicyGuard::open(TrustAnchor::from_bytes(&bytes)?, path.into(), revoked);
+            server.set_extra_routes(
+                guard
+                    .with_context(|| format!("cannot read {path}"))?
+                    .into_router(),
+            );
+        }
+        // `onesum migrate` needs the stores before it can write that file.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            tracing::warn!(
+                "{} is missing, so this store refuses no revoked certificate",
+                layout::TRUST_ANCHOR_FILE
+            );
+        }
+        Err(error) => return Err(error).context(layout::TRUST_ANCHOR_FILE),
+    }
+    Ok(server.serve(shutdown).await?)
 }
 
 /// Replaces this process with etcd, which inherits its confinement.
 pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let program = find_etcd_program()?;
-    let config_path = arguments.node.enter_directory()?;
+    let config_path = add_revocation_list(arguments.node.enter_directory()?)?;
     raise_open_file_limit();
     arguments.confine_process(&AccessPolicy::for_etcd(&program))?;
     let error = Command::new(&program)

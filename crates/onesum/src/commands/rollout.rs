@@ -75,7 +75,7 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
     report_step(&paths, next_step)
 }
 
-fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result<ExitCode> {
+pub fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result<ExitCode> {
     for path in written_paths {
         print_line(format_args!("wrote {}", path.display()))?;
     }

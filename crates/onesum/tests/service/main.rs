@@ -21,6 +21,7 @@ mod migration;
 mod models;
 mod monitoring;
 mod moves;
+mod node_revocation;
 mod phones;
 mod reboots;
 mod recoveries;

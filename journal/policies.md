@@ -1,0 +1,31 @@
+# Policies
+
+**Problem.** A new receipt key locked out every device without a new trust file, and a stolen aggregator's certificate ended the task. [The specification](../spec/protocol.md#policy) has the result.
+
+## How a policy reaches devices
+
+| Option | Cost |
+|---|---|
+| A document and an endpoint of its own | Another fetch, store and rollback rule in three clients, in the bundle and in the second verifier |
+| A link for each change | A permit on every replica's host, and about 1 kB more in every chain and state for good |
+| **The chain document carries the latest policy** | 219 bytes with one key. The witness, the ledger and a bundle already hold that document |
+
+The open round names the policy's version, so a device fetches the chain only after a change. An older policy is no error: the device keeps the later one, since an aggregator may lag.
+A policy is ordered by its link before its version, or removed owners could outrank the current ones. `rotate-owner-keys` therefore signs the policy again.
+
+**A retired key keeps its earlier rounds.** Dropping it would void honest receipts. So a thief can still forge a receipt for a round before the retirement.
+
+## Revocation
+
+A launcher or store verifies a chain from its own anchor, and keeps the union of all revocations. The command sends the signed policy before it asks the log or the ledger, which the thief can obstruct.
+The check is not in the TLS handshake, which a resumed session skips: each connection waits for its certificate's digest to appear, and ends then.
+
+| Option for etcd | Why not |
+|---|---|
+| A user for each aggregator, which the command deletes | Every certificate so far has one common name, and authentication is off. A migration would need new certificates on every host |
+| A proxy in front of each member | Another hop for each commit |
+| **A revocation list, and a restart of each member** | Chosen. Until that restart the thief can write to the ledger |
+
+## Left out
+
+The TLS authority cannot be rotated yet. So a thief keeps the server certificate of its host, with which it can pose as that aggregator, and learn no more than an aggregator does.
