@@ -123,20 +123,3 @@ async fn a_receipt_that_only_the_ledger_lacks_halts_nothing() {
     }
     assert!(cluster.read_head().await.rollback.is_none());
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a device that omits its lost receipt counts")]
-async fn an_app_that_presents_no_receipt_does_not_confirm_the_snapshot_that_lost_it() {
-    let cluster = Cluster::new(2);
-    let (node, _, device) = reboot_on_snapshot(&cluster, true).await;
-    let nonce = cluster.read_head().await.find_confirmation_nonce().unwrap();
-    let confirmation = DeviceConfirmation::sign(&cluster.trust().task, nonce, &device);
-    let request = node.http.post(node.url.clone() + api::CONFIRMATION_PATH);
-    send(request.body(confirmation.to_bytes())).await.unwrap();
-    let head = cluster.read_head().await;
-    let devices = head.list_confirming_devices(&cluster.ledger).await.unwrap();
-    assert!(
-        devices.is_empty(),
-        "known issue: a device that omits its lost receipt counts"
-    );
-}

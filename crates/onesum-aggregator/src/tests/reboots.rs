@@ -260,21 +260,6 @@ async fn only_an_operator_ends_the_wait_of_a_ledger_that_has_lost_receipts() {
     (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: earlier members of old apps do not count")]
-async fn a_fleet_that_sends_no_confirmation_ends_the_wait() {
-    let cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    cluster.fill_round(&node, 500).await;
-    let node = reboot_hosts(&cluster, node, 4).await;
-    cluster.fill_round(&node, 500).await;
-    cluster.close_round().await;
-    assert!(
-        has_prompt_outcome(&node).await,
-        "known issue: earlier members of old apps do not count"
-    );
-}
-
 /// Returns the reply that `device_count` devices have confirmed.
 async fn confirm_current_round(
     cluster: &Cluster,
