@@ -259,12 +259,24 @@ async fn a_second_task_is_refused_the_store_of_the_first() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_copy_uses_the_store_of_the_original_only_after_set_store() {
+    check_copy_with_shared_store(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_from_before_the_first_start_uses_the_store_only_after_set_store() {
+    check_copy_with_shared_store(false).await;
+}
+
+/// A copy without the original's genesis must find that in the store.
+async fn check_copy_with_shared_store(has_genesis: bool) {
     let mut original = Service::create(build_options(Backend::Local));
     let store = original.workspace.resolve("store");
     plan_external_store(&original, &store);
-    // The copy shares the genesis, so the original's certificates verify under its chain.
-    original.start_nodes().await;
-    stop_nodes(&mut original);
+    original.run_operator_command("format");
+    if has_genesis {
+        original.start_nodes().await;
+        stop_nodes(&mut original);
+    }
     let workspace = Workspace::new();
     copy_contents(
         &original,
