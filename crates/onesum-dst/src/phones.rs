@@ -241,13 +241,13 @@ impl Phones {
             {
                 AttemptResult::DroppedOut
             }
-            // Only the real client prepares another upload. One unusable envelope must not need that.
+            // Only the real client prepares another upload. A quorum of usable envelopes must not need that.
             Some(Err(error))
                 if error.code() == Some(ErrorCode::StaleRoundKeys)
                     && plan.behavior != Behavior::Unmodified
                     && self.count_stale_keys(round)
                         + usize::from(plan.behavior == Behavior::DamagedEnvelope)
-                        > 1 =>
+                        > self.cluster.plan.replica_set.spare_count() =>
             {
                 trace::add_count("phones with too few usable envelopes", 1);
                 AttemptResult::DroppedOut

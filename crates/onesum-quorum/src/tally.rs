@@ -55,6 +55,8 @@ struct Signer {
     is_verifier: bool,
     call_count: usize,
     is_repaired: bool,
+    /// The uploads that it has accepted as a verifier, in any answer.
+    verified: BTreeSet<usize>,
     /// Each upload's latest rejection, unless a later answer has accepted it.
     rejections: BTreeMap<usize, UploadRejection>,
     /// The uploads that the last answer accepted, and its reply.
@@ -102,6 +104,9 @@ impl Tally {
         }
         (signer.rejections).retain(|index, _| !answer.accepted.contains(index));
         signer.rejections.extend(answer.rejections);
+        if signer.is_verifier {
+            signer.verified.extend(&answer.accepted);
+        }
         (signer.activity, signer.vote) = (Activity::Idle, Some((answer.accepted, answer.reply)));
         for index in self.list_remaining() {
             self.exclusions[index] = self.find_agreed_rejection(index);
@@ -252,9 +257,8 @@ impl Tally {
     pub fn list_contradicted(&self) -> BTreeSet<u8> {
         let signers = self.list_signers();
         let is_contradicted = |&(index, signer): &(u8, &Signer)| {
-            let accepts_invalid_proof = signer.is_verifier
-                && (signer.vote.iter().flat_map(|(accepted, _)| accepted))
-                    .any(|&upload| self.exclusions[upload] == Some(BatchRejection::Proof));
+            let accepts_invalid_proof = (signer.verified.iter())
+                .any(|&upload| self.exclusions[upload] == Some(BatchRejection::Proof));
             let has_other_rows = self.find_vote(signer).is_some()
                 && signers
                     .iter()

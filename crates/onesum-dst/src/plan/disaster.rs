@@ -82,7 +82,7 @@ impl Planner {
             DisasterKind::QuorumLoss {
                 start,
                 replica_indexes,
-                disk: ReplicaDisk::SameHost,
+                ..
             } if replica_indexes.len() == replica_count && self.rng.random_bool(0.7) => {
                 DisasterKind::TotalLoss {
                     start,

@@ -132,6 +132,18 @@ async fn replica_that_rejects_honest_uploads_excludes_none_and_is_then_avoided()
 }
 
 #[tokio::test(start_paused = true)]
+async fn verifier_that_accepts_an_invalid_proof_is_counted_as_lying() {
+    let (enclave, quorum, round) = start_round().await;
+    let uploads = prepare_uploads(&enclave, &round, &[None, Some(Fault::OversizedNorm)]);
+    enclave.replicas[1].set_fault(Some(ReplicaFault::AcceptsInvalidUploads));
+    enclave.replicas[0].stop();
+    for _ in 0..4 {
+        certify_batch(&quorum, &round, &uploads, &[(1, BatchRejection::Proof)]).await;
+    }
+    assert!(quorum.count_false_replies(1) > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_rejection_without_another_replica_is_no_verdict_and_stalls_no_other_upload() {
     for (is_silent, expected_ms) in [(false, 0), (true, 1_750)] {
         let (enclave, _, round) = start_round().await;
