@@ -4,24 +4,35 @@ use futures::future::join_all;
 use onesum_crypto::testing::Check;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_quorum::testing::{ReplicaFault, TestReplicas};
+use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, Phone};
-use super::validation::{assert_refused, prepare_faulty_phones};
+use super::validation::{assert_refused, list_reported_replicas, prepare_faulty_phones};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_lying_replica_and_its_devices_abort_no_round() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
-    // Whichever replicas the node prefers, each is the liar once.
-    for replica in &cluster.enclave.replicas {
+    for (index, replica) in (0..).zip(&cluster.enclave.replicas) {
         replica.set_fault(Some(ReplicaFault::AcceptsInvalidUploads));
+        let node = cluster.start_node().await;
+        let send_faulty_upload = async |fault| {
+            let device = cluster.prepare_phones(&round, 1).remove(0).device;
+            assert_refused(&node, &Phone::prepare_faulty(&round, device, fault)).await;
+        };
+        // The attack works only if the liar is asked to verify, which the metric shows.
+        wait_until_async("the liar is reported", async || {
+            send_faulty_upload(UploadFault::WrongOpening).await;
+            !list_reported_replicas(&node).await.is_empty()
+        })
+        .await;
         for fault in UploadFault::ALL {
             if matches!(fault.failing_check(), Check::Proof | Check::Seeds) {
-                let device = cluster.prepare_phones(&round, 1).remove(0).device;
-                assert_refused(&node, &Phone::prepare_faulty(&round, device, fault)).await;
+                send_faulty_upload(fault).await;
             }
         }
+        assert_eq!(list_reported_replicas(&node).await, [index]);
         replica.set_fault(None);
     }
     let honest = cluster.fill_round(&node, 1_000).await;
