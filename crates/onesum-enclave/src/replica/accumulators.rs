@@ -16,8 +16,9 @@ use crate::workers::lock_mutex;
 /// The memory of all accumulators. See `journal/tasks-in-the-log.md`.
 const MAX_TOTAL_BYTES: usize = 9_000_000;
 
-/// This many are allowed whatever their size, so that a deployment with one task never waits.
-const GUARANTEED_COUNT: usize = 2;
+/// The memory of exactly two, so that a deployment with one task rarely waits. Any single one is
+/// allowed, and takes at most 9.1 MB. See `journal/enclave-memory.md`.
+const MAX_PAIR_BYTES: usize = 12_000_000;
 
 /// A closed round whose accumulator stays unused while one task is refused this often has stalled.
 const MAX_REFUSAL_COUNT: u8 = 16;
@@ -26,12 +27,20 @@ pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
 
 pub(super) type RoundId = (TaskId, RoundNumber);
 
-/// One round's sums, or `None` while it has no member. No thread holds the lock while it opens seeds.
+/// No thread holds the lock while it opens seeds.
 #[derive(Default)]
-pub(super) struct SharedAccumulator(Arc<Mutex<Option<Accumulator>>>);
+pub(super) struct SharedAccumulator(Arc<Mutex<AccumulatorState>>);
+
+#[derive(Clone, Default)]
+pub(super) struct AccumulatorState {
+    /// `None` while the round has no member, and after the eviction.
+    pub sums: Option<Accumulator>,
+    /// Whether the cache has ended the reservation, so that a remaining job must not allocate `sums`.
+    pub is_evicted: bool,
+}
 
 impl SharedAccumulator {
-    pub fn lock_sums(&self) -> MutexGuard<'_, Option<Accumulator>> {
+    pub fn lock_state(&self) -> MutexGuard<'_, AccumulatorState> {
         lock_mutex(&self.0)
     }
 }
@@ -40,7 +49,7 @@ impl SharedAccumulator {
 #[cfg(feature = "testing")]
 impl Clone for SharedAccumulator {
     fn clone(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.lock_sums().clone())))
+        Self(Arc::new(Mutex::new(self.lock_state().clone())))
     }
 }
 
@@ -59,6 +68,16 @@ struct CacheEntry {
     refusal_counts: BTreeMap<TaskId, u8>,
 }
 
+/// Frees the sums together with their reservation, although a job may still have a handle.
+impl Drop for CacheEntry {
+    fn drop(&mut self) {
+        *self.accumulator.lock_state() = AccumulatorState {
+            sums: None,
+            is_evicted: true,
+        };
+    }
+}
+
 impl AccumulatorCache {
     pub fn get(&self, round_id: RoundId) -> Option<&SharedAccumulator> {
         self.0.get(&round_id).map(|entry| &entry.accumulator)
@@ -71,6 +90,8 @@ impl AccumulatorCache {
         memory_bytes: usize,
         is_closed: bool,
     ) -> Result<SharedAccumulator, Refusal> {
+        let reserved_bytes = self.0.get(&round_id).map_or(0, |entry| entry.memory_bytes);
+        let memory_bytes = memory_bytes.max(reserved_bytes);
         let Some(evicted_ids) = self.choose_evictions(round_id, memory_bytes, is_closed) else {
             for entry in self.0.values_mut().filter(|_| is_closed) {
                 let count = entry.refusal_counts.entry(round_id.0).or_default();
@@ -80,7 +101,7 @@ impl AccumulatorCache {
         };
         self.retain_rounds(|held_id| !evicted_ids.contains(&held_id));
         let entry = self.0.entry(round_id).or_default();
-        entry.memory_bytes = entry.memory_bytes.max(memory_bytes);
+        entry.memory_bytes = memory_bytes;
         entry.is_awaited |= is_closed;
         entry.refusal_counts.clear();
         Ok(SharedAccumulator(Arc::clone(&entry.accumulator.0)))
@@ -117,14 +138,20 @@ impl AccumulatorCache {
         });
         let mut other_bytes: usize = others().map(|(_, entry)| entry.memory_bytes).sum();
         let (other_count, mut evicted_ids) = (others().count(), Vec::new());
-        while other_bytes + memory_bytes > MAX_TOTAL_BYTES
-            && other_count - evicted_ids.len() >= GUARANTEED_COUNT
-        {
+        while other_bytes + memory_bytes > get_max_bytes(1 + other_count - evicted_ids.len()) {
             let (held_id, entry) = candidates.pop()?;
             other_bytes -= entry.memory_bytes;
             evicted_ids.push(*held_id);
         }
         Some(evicted_ids)
+    }
+}
+
+fn get_max_bytes(accumulator_count: usize) -> usize {
+    match accumulator_count {
+        1 => usize::MAX,
+        2 => MAX_PAIR_BYTES,
+        _ => MAX_TOTAL_BYTES,
     }
 }
 
@@ -185,13 +212,30 @@ mod tests {
     }
 
     #[test]
-    fn two_rounds_of_any_size_fit() {
+    fn two_rounds_may_exceed_the_total() {
         let mut cache = AccumulatorCache::default();
-        let mut reserve_all =
-            |task_byte| cache.reserve_memory(to_round_id(task_byte), MAX_TOTAL_BYTES, false);
+        let mut reserve_half =
+            |task_byte| cache.reserve_memory(to_round_id(task_byte), MAX_PAIR_BYTES / 2, false);
         assert_eq!(
-            [1, 2, 3].map(|task_byte| reserve_all(task_byte).is_ok()),
+            [1, 2, 3].map(|task_byte| reserve_half(task_byte).is_ok()),
             [true, true, false]
         );
+    }
+
+    #[test]
+    fn second_large_round_gets_memory_only_by_evicting_the_first() {
+        let mut cache = AccumulatorCache::default();
+        let mut reserve_large = |task_byte, is_closed| {
+            cache.reserve_memory(to_round_id(task_byte), MAX_PAIR_BYTES / 2 + 1, is_closed)
+        };
+        let first = reserve_large(1, false).unwrap();
+        assert_eq!(
+            reserve_large(2, false).err(),
+            Some(Refusal::AccumulatorsFull)
+        );
+        assert!(!first.lock_state().is_evicted);
+        assert!(reserve_large(2, true).is_ok());
+        assert!(first.lock_state().is_evicted);
+        assert_eq!(list_tasks(&cache), [2]);
     }
 }

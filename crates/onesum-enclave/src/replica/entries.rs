@@ -11,7 +11,7 @@ use onesum_protocol::{
     AppendError, BatchError, BatchSums, BatchView, Digest, MemberSet, RoundNumber, TaskId,
 };
 
-use super::accumulators::{Accumulator, SharedAccumulator};
+use super::accumulators::{Accumulator, AccumulatorState, SharedAccumulator};
 use super::{Answer, Replica, SeedHolder};
 use crate::Workers;
 use crate::device_set::DeviceTable;
@@ -38,23 +38,23 @@ impl SharedAccumulator {
         batches: Vec<BatchView>,
         (workers, hash_key): (&Workers, Digest),
     ) -> Result<Reply, Refusal> {
-        if let Some(progress) = check_prefix(self.lock_sums().as_ref(), prefix, &holder)? {
+        if let Some(progress) = check_prefix(&self.lock_state(), prefix, &holder)? {
             return Ok(Reply::Progress(progress));
         }
         let holder = Arc::new(holder);
         let Some(batch_sums) = sum_batches(&holder, batches, workers)? else {
             return Ok(Reply::Progress(prefix));
         };
-        let mut guard = self.lock_sums();
-        if let Some(progress) = check_prefix(guard.as_ref(), prefix, &holder)? {
+        let mut state = self.lock_state();
+        if let Some(progress) = check_prefix(&state, prefix, &holder)? {
             return Ok(Reply::Progress(progress));
         }
-        let mut sums = match guard.take() {
+        let mut sums = match state.sums.take() {
             Some(sums) => sums,
             None => create_accumulator(&holder, hash_key)?,
         };
         let (result, progress) = (sums.add_sums(&batch_sums), sums.to_set());
-        *guard = (progress.count > 0).then_some(sums);
+        state.sums = (progress.count > 0).then_some(sums);
         match result {
             Ok(()) => Ok(Reply::Progress(progress)),
             Err(AppendError::RepeatedDevice(device_id)) => Err(Refusal::DuplicateDevice(device_id)),
@@ -90,8 +90,8 @@ impl Replica {
             holder.round.task(),
             prefix.count as usize + count_members(&batches),
         );
-        let sums_bytes = ReplicaSum::get_memory_size(&holder.round.to_parameters())
-            + task.layout().row_count() * ROW_BYTES;
+        let seed_sums_bytes = ReplicaSum::get_memory_size(&holder.round.to_parameters());
+        let sums_bytes = seed_sums_bytes + task.layout().row_count() * ROW_BYTES;
         let table_bytes =
             DeviceTable::get_memory_size(member_count, task.parameters().max_clients as usize);
         let accumulator = (self.accumulators).reserve_memory(
@@ -99,7 +99,11 @@ impl Replica {
             sums_bytes + table_bytes,
             is_closed,
         )?;
-        Ok(Answer::from_job(MAX_THREAD_COUNT * sums_bytes, move || {
+        // Each thread expands one seed beside its sums. Then a growing table is copied, beside the total.
+        let seed_bytes = seed_sums_bytes / usize::from(holder.round.seed_count() - 1);
+        let job_bytes =
+            (MAX_THREAD_COUNT * (sums_bytes + seed_bytes)).max(sums_bytes + table_bytes);
+        Ok(Answer::from_job(job_bytes, move || {
             accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
         }))
     }
@@ -120,7 +124,7 @@ impl Replica {
     fn get_progress(&self, task_id: TaskId, round: RoundNumber) -> MemberSet {
         let accumulator = self.accumulators.get((task_id, round));
         accumulator.map_or_else(MemberSet::default, |held| {
-            get_progress(held.lock_sums().as_ref())
+            get_progress(held.lock_state().sums.as_ref())
         })
     }
 }
@@ -136,15 +140,16 @@ fn create_accumulator(holder: &SeedHolder, hash_key: Digest) -> Result<Accumulat
         .map_err(|error| refuse_batch(0, error))
 }
 
-/// Returns the members of `sums` unless they are `prefix`. Their model must be that of `holder`.
+/// Returns the members of `state` unless a job may append to `prefix`. Their model must be that of `holder`.
 fn check_prefix(
-    sums: Option<&Accumulator>,
+    state: &AccumulatorState,
     prefix: MemberSet,
     holder: &SeedHolder,
 ) -> Result<Option<MemberSet>, Refusal> {
+    let sums = state.sums.as_ref();
     let progress = get_progress(sums);
     match sums.map(|sums| sums.round().model_digest()) {
-        _ if progress != prefix => Ok(Some(progress)),
+        _ if progress != prefix || state.is_evicted => Ok(Some(progress)),
         Some(pinned) if pinned != holder.round.model_digest() => Err(Refusal::OtherModel(pinned)),
         _ => Ok(None),
     }
@@ -164,8 +169,10 @@ fn sum_batches(
     let (mut groups, mut member_offset) = (Vec::<Vec<_>>::new(), 0);
     for (batch_index, batch) in batches.into_iter().enumerate() {
         let member_count = batch.members.len();
-        groups.resize_with(member_offset / members_per_thread + 1, Vec::new);
-        groups[member_offset / members_per_thread].push((batch_index, member_offset, batch));
+        // A last batch without members starts at the offset after the last group.
+        let group_index = (member_offset / members_per_thread).min(MAX_THREAD_COUNT - 1);
+        groups.resize_with(group_index + 1, Vec::new);
+        groups[group_index].push((batch_index, member_offset, batch));
         member_offset += member_count;
     }
     let build_job = |group| {

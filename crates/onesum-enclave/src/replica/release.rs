@@ -91,8 +91,8 @@ fn read_releasable<T>(
     read_sums: impl FnOnce(&Accumulator) -> Result<T, Refusal>,
 ) -> Result<T, Refusal> {
     check_member_count(task, members)?;
-    let guard = accumulator.map(SharedAccumulator::lock_sums);
-    match guard.as_deref().and_then(Option::as_ref) {
+    let guard = accumulator.map(SharedAccumulator::lock_state);
+    match guard.as_ref().and_then(|state| state.sums.as_ref()) {
         Some(sums) if sums.to_set() == members => read_sums(sums),
         sums => Err(Refusal::NeedEntries(get_progress(sums))),
     }

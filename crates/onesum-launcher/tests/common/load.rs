@@ -174,8 +174,8 @@ impl Load {
         let (round, task_id) = (&self.rounds[1], self.rounds[1].task().id());
         let send_request =
             async |request| match self.send_call(&encode_request(round, request)).await {
-                Reply::Progress(progress) => progress,
-                Reply::Refused(Refusal::AccumulatorsFull) => MemberSet::default(),
+                Reply::Progress(progress) => Some(progress),
+                Reply::Refused(Refusal::AccumulatorsFull) => None,
                 reply => panic!("expected the progress, got {reply:?}"),
             };
         let build_append = |batches: &[CertifiedBatch]| Request::AppendEntries {
@@ -185,14 +185,21 @@ impl Load {
             prefix: MemberSet::default(),
             batches: batches.iter().map(|batch| batch.to_view(0)).collect(),
         };
-        let expected = send_request(build_append(&[])).await;
+        let expected = send_request(build_append(&[])).await.unwrap();
         send_request(Request::ResetEntries {
             task_id,
             round: round.number(),
             expected,
         })
         .await;
-        send_request(build_append(batches)).await.count > 0
+        // Another caller's reset cancels the append. Callers reset only finitely often.
+        for _ in 0..100 {
+            match send_request(build_append(batches)).await {
+                Some(progress) if progress.count == 0 => {}
+                progress => return progress.is_some(),
+            }
+        }
+        panic!("100 appends left the accumulator empty");
     }
 
     async fn send_call(&self, call: &Bytes) -> Reply {
