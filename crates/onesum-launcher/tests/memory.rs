@@ -9,6 +9,8 @@ use procfs::process::{MMapPath, MemoryMap, Process, VmFlags};
 use rustix::process::{Resource, Rlimit, geteuid, setrlimit};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 
+const WORKER_STACK_KIBIBYTES: u64 = 256;
+
 const DEFAULT_MEMLOCK_LIMIT: Rlimit = Rlimit {
     current: Some(8 << 20),
     maximum: Some(8 << 20),
@@ -51,5 +53,6 @@ async fn run_load(cluster: &Cluster, load: &Load) {
     load.run_everything(2).await;
     let status = cluster.read_process_status(0);
     assert!(status.vmpeak.unwrap() << 10 <= MAX_PEAK_BYTES, "{status:?}");
-    assert!(status.vmlck.unwrap() > 0, "{status:?}");
+    let stack_kibibytes = status.vmstk.unwrap() + WORKER_COUNT as u64 * WORKER_STACK_KIBIBYTES;
+    assert!(status.vmlck.unwrap() >= stack_kibibytes, "{status:?}");
 }

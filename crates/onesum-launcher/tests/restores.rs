@@ -13,6 +13,7 @@ use onesum_launcher::{
 };
 use onesum_log::RecoveryBase;
 use onesum_protocol::RoundNumber;
+use onesum_quorum::ReplicaError;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 
@@ -215,7 +216,12 @@ async fn original_still_votes_after_its_copy_failed_with_another_replica_lost() 
     cluster.start_replica(0).await;
     let quorum = cluster.connect();
     // Two members cannot decide its join.
-    assert!(quorum.probe_replicas().await[0].is_err());
+    wait_until_async("the copy has failed to join", async || {
+        let results = quorum.probe_replicas().await;
+        assert!(results[0].is_err());
+        matches!(results[0], Err(ReplicaError::NotMember))
+    })
+    .await;
 
     cluster.stop_replica(0).await;
     cluster.configs[0] = original;

@@ -8,6 +8,7 @@ use onesum_enclave::message::{
     Call, CallKind, MAX_APPEND_COUNT, MAX_ORDERED_REQUEST_BYTES, MAX_REPLY_BYTES,
     MAX_REQUEST_BYTES, Refusal, Reply, Request, TaskStatus, count_max_batches, count_max_uploads,
 };
+use onesum_enclave::testing::TestReplica;
 use onesum_enclave::{Platform, SealedUpdate, StartReport};
 use onesum_log::Command;
 use onesum_protocol::testing::{Fixture, fingerprint_layout};
@@ -156,12 +157,25 @@ fn decoders_accept_only_canonical_encodings() {
     ]);
 }
 
+/// Returns the replies to an empty append, for both rounds that can have an accumulator.
+fn list_progress(replica: &mut TestReplica) -> [Reply; 2] {
+    [ROUND, ROUND.advance_by(1)].map(|round| {
+        replica.handle_request(&Request::AppendEntries {
+            task_id: FOUR.task_id(),
+            round,
+            prefix: Default::default(),
+            batches: Vec::new(),
+            is_closed: false,
+        })
+    })
+}
+
 #[test]
 fn mutated_request_sequences_keep_the_invariants() {
     let corpus: Vec<_> = list_calls().iter().map(Document::to_bytes).collect();
     let released_key = send_request(&RELEASED.replicas[0], &build_key_request(&FOUR, ROUND));
     let (mut vote_count, mut key_count) = (0, 0);
-    for seed in 0..400 {
+    for seed in 0..600 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut replica = FED.replicas[0].clone();
         let mut votes = BTreeMap::new();
@@ -174,12 +188,14 @@ fn mutated_request_sequences_keep_the_invariants() {
                 continue;
             };
             let stored_state = replica.platform().stored_state.clone();
+            let progress = list_progress(&mut replica);
             match (replica.handle_request(&request), request) {
                 (reply, _) if !is_accepted(&reply) => {
                     assert!(
                         replica.platform().stored_state == stored_state,
                         "seed {seed}"
                     );
+                    assert_eq!(list_progress(&mut replica), progress, "seed {seed}");
                 }
                 (reply @ Reply::Key { .. }, _) => {
                     assert!(reply == released_key, "seed {seed}");

@@ -2,7 +2,7 @@
 
 use onesum_crypto::RowSums;
 use onesum_enclave::message::{Refusal, Reply, Request};
-use onesum_log::Command;
+use onesum_log::{Command, CommandError, Response};
 use onesum_protocol::AbortReason::{CommitmentMismatch, StorageLost, TooFewMembers};
 use onesum_protocol::{
     AbortReason, DESCRIPTOR_LOOKAHEAD, Digest, MemberSet, ModelDigest, Outcome, Release,
@@ -228,55 +228,78 @@ fn outcome_vote_needs_a_justified_verdict() {
         model_digest: ModelDigest::NONE,
         ..build_abort(StorageLost, 1_000, Some(1_000))
     };
-    for (outcome, deployment, is_justified) in [
-        (published, released, true),
-        (published, &unreleased, false),
-        (other_members, released, false),
-        (build_abort(TooFewMembers, 999, None), &unreleased, true),
-        (build_abort(TooFewMembers, 1_000, None), &unreleased, false),
-        (build_abort(TooFewMembers, 999, None), released, false),
+    let contradiction = build_log_refusal(CommandError::ContradictsRelease);
+    let undecided = build_log_refusal(CommandError::ReleaseUndecided);
+    let unjustified = Reply::Refused(Refusal::UnjustifiedVerdict);
+    for (outcome, deployment, expected) in [
+        (published, released, None),
+        (published, &unreleased, Some(&contradiction)),
+        (other_members, released, Some(&contradiction)),
+        (build_abort(TooFewMembers, 999, None), &unreleased, None),
+        (
+            build_abort(TooFewMembers, 1_000, None),
+            &unreleased,
+            Some(&unjustified),
+        ),
+        (
+            build_abort(TooFewMembers, 999, None),
+            released,
+            Some(&contradiction),
+        ),
         (
             build_abort(TooFewMembers, 999, Some(1_000)),
             released,
-            false,
+            Some(&contradiction),
         ),
         (
             build_abort(CommitmentMismatch, 1_000, Some(1_000)),
             released,
-            true,
+            None,
         ),
         (
             build_abort(CommitmentMismatch, 1_000, None),
             released,
-            false,
+            Some(&contradiction),
         ),
         (
             build_abort(CommitmentMismatch, 1_000, None),
             &unreleased,
-            false,
+            Some(&contradiction),
         ),
         (
             build_abort(CommitmentMismatch, 1_001, Some(1_000)),
             released,
-            false,
+            Some(&contradiction),
         ),
-        (build_abort(StorageLost, 0, None), &unreleased, true),
-        (build_abort(StorageLost, 0, None), released, false),
-        (build_abort(StorageLost, 0, Some(1_000)), released, true),
-        (build_abort(StorageLost, 0, Some(1_000)), &unreleased, false),
-        (build_abort(StorageLost, 0, Some(1_001)), released, false),
-        (other_model, released, false),
+        (build_abort(StorageLost, 0, None), &unreleased, None),
+        (
+            build_abort(StorageLost, 0, None),
+            released,
+            Some(&contradiction),
+        ),
+        (build_abort(StorageLost, 0, Some(1_000)), released, None),
+        (
+            build_abort(StorageLost, 0, Some(1_000)),
+            &unreleased,
+            Some(&contradiction),
+        ),
+        (
+            build_abort(StorageLost, 0, Some(1_001)),
+            released,
+            Some(&contradiction),
+        ),
+        (other_model, released, Some(&unjustified)),
         (
             build_abort(StorageLost, MAX_CLIENTS as usize + 1, None),
             &unreleased,
-            false,
+            Some(&unjustified),
         ),
-        (build_abort(TooFewMembers, 0, None), &FOUR, false),
-        (build_abort(StorageLost, 0, None), &FOUR, false),
+        (build_abort(TooFewMembers, 0, None), &FOUR, Some(&undecided)),
+        (build_abort(StorageLost, 0, None), &FOUR, Some(&undecided)),
     ] {
         assert_eq!(
-            is_outcome_accepted(deployment, outcome),
-            is_justified,
+            find_outcome_refusal(deployment, outcome).as_ref(),
+            expected,
             "{outcome:?}"
         );
     }
@@ -295,10 +318,17 @@ fn outcome_vote_is_chained_and_has_every_value_that_the_release_fixed() {
     let forged = edits.map(|edit| {
         let mut claimed = *RELEASE;
         edit(&mut claimed);
-        build_published(&claimed)
+        (build_published(&claimed), CommandError::ContradictsRelease)
     });
-    for outcome in forged.into_iter().chain([wrong_previous, wrong_descriptor]) {
-        assert!(!is_outcome_accepted(&RELEASED, outcome), "{outcome:?}");
+    for (outcome, error) in forged.into_iter().chain([
+        (wrong_previous, CommandError::OtherPreviousDigest),
+        (wrong_descriptor, CommandError::OtherDescriptor),
+    ]) {
+        assert_eq!(
+            find_outcome_refusal(&RELEASED, outcome),
+            Some(build_log_refusal(error)),
+            "{outcome:?}"
+        );
     }
 }
 
@@ -321,8 +351,13 @@ fn build_abort(reason: AbortReason, member_count: usize, released_count: Option<
     )
 }
 
+fn build_log_refusal(error: CommandError) -> Reply {
+    Reply::Log(Response(Err(error.into())))
+}
+
 /// The voter has restarted, so it holds no entries.
-fn is_outcome_accepted(deployment: &Deployment, outcome: Outcome) -> bool {
+fn find_outcome_refusal(deployment: &Deployment, outcome: Outcome) -> Option<Reply> {
     let request = build_vote_request(deployment, deployment.build_outcome_command(outcome));
-    is_accepted(&deployment.replicas[0].restart().handle_request(&request))
+    Some(deployment.replicas[0].restart().handle_request(&request))
+        .filter(|reply| !is_accepted(reply))
 }

@@ -289,6 +289,19 @@ pub fn read_ballot_key(replica: &TestReplica) -> SigningKey {
     SigningKey::from_seed(read_plaintext(replica).last_chunk().unwrap())
 }
 
+#[test]
+fn state_of_one_replica_has_no_ratchet_link_of_another() {
+    for (holder_index, holder) in FOUR.replicas.iter().enumerate() {
+        for (owner_index, owner) in FOUR.replicas.iter().enumerate() {
+            assert_eq!(
+                holds_secret(holder, &read_ratchet_link(owner)),
+                holder_index == owner_index,
+                "replica {holder_index}, link of {owner_index}"
+            );
+        }
+    }
+}
+
 /// Returns the link of a member's first task, which follows the binding, two flags, the number of
 /// tasks, the task's id and its next round.
 pub fn read_ratchet_link(replica: &TestReplica) -> [u8; 32] {
