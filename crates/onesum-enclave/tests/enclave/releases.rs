@@ -66,7 +66,10 @@ fn raised_min_member_count_moves_the_floor_and_the_abort() {
             Digest::default(),
             verdict,
         );
-        assert_eq!(is_outcome_accepted(&aborting, abort), !is_releasable);
+        assert_eq!(
+            find_outcome_refusal(&aborting, abort).is_some(),
+            is_releasable
+        );
     }
 }
 
