@@ -12,9 +12,10 @@ use onesum_storage::{ClusterMap, Ledger, StoreAddress};
 use onesum_transport::{build_client, format_error_chain};
 use url::Url;
 
+use crate::access::ClusterAccess;
 use crate::error::Result;
 use crate::ledger::{LinkRecord, Versioned, keys, read_map};
-use crate::{ClusterAccess, ReplicaAddresses};
+use crate::replica_addresses::ReplicaAddresses;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -44,7 +44,12 @@ async fn a_round_with_receipts_is_published_after_every_replica_has_joined_again
 async fn every_node_announces_the_key_of_a_replica_that_has_joined() {
     let cluster = Cluster::new(2);
     let nodes = [cluster.start_node().await, cluster.start_node().await];
-    let old_round = cluster.fetch_open_round(&nodes[0]).await;
+    // An announcement lacks the key of a replica that answered late, until it is refreshed.
+    let fetch_complete_round = async |node| {
+        let round = cluster.fetch_open_round(node).await;
+        (round.round_keys().iter().all(Option::is_some)).then_some(round)
+    };
+    let old_round = wait_for_value(async || fetch_complete_round(&nodes[0]).await).await;
     let prepared = cluster.prepare_phones(&old_round, 1);
     let encode_key = |round: &onesum_protocol::Round, index: usize| {
         round.round_keys()[index].as_ref().map(|key| key.to_bytes())
@@ -52,9 +57,8 @@ async fn every_node_announces_the_key_of_a_replica_that_has_joined() {
     cluster.enclave.replicas[2].wipe();
     for node in &nodes {
         let round = wait_for_value(async || {
-            let round = cluster.fetch_open_round(node).await;
-            let key = encode_key(&round, 2);
-            (key.is_some() && key != encode_key(&old_round, 2)).then_some(round)
+            let round = fetch_complete_round(node).await?;
+            (encode_key(&round, 2) != encode_key(&old_round, 2)).then_some(round)
         });
         let round = round.await;
         assert_eq!(round.descriptor(), old_round.descriptor());
