@@ -227,10 +227,15 @@ impl Phones {
             None => AttemptResult::DroppedOut,
             Some(Ok(_)) => AttemptResult::Receipted(self.cluster.clock.read()),
             Some(Err(ClientError::RoundPassed { .. })) => AttemptResult::MissedRound,
-            // It had to prepare another upload, and the round had meanwhile ended with an unknown member list.
-            Some(Err(ClientError::UpdateReused { receipt: None, .. }))
-                if self.cluster.rollbacks.may_have_lost_log(round.number())
-                    && self.count_stale_keys(round) > 1 =>
+            // Its round ended before it could prepare again. The first upload has left the device, and an
+            // aggregator's `stale_round_keys` proves nothing, so the update is used up.
+            Some(Err(ClientError::UpdateReused {
+                round: used_round,
+                receipt: None,
+            })) if *used_round == round.number()
+                && self.cluster.get_last_round() > round.number()
+                && self.cluster.rollbacks.may_have_lost_log(round.number())
+                && self.count_stale_keys(round) > self.cluster.plan.replica_set.spare_count() =>
             {
                 AttemptResult::DroppedOut
             }
