@@ -81,3 +81,34 @@ joins as one, and the test counted 9 joins in 60 s instead of 7. A client now ch
 - The cache of batches was checked only against the member list. A restored ledger can have the same members in other batches, and
   the feed then reset each replica without end.
 - Equal outcomes no longer imply equal commands, since two proposers can collect different seed shares. Such proposers may open a ballot.
+
+## Receipts at saturated replicas
+
+The 34 `overload` seeds were too few. With that profile forced on 128 seeds, 14 missed the limit, and the longest wait was 5.2 s.
+The traces of the longest waits were mostly of uploads at *other* aggregators, with a lying replica. Such a batch waits for a slot, and then passes the
+replicas' queues two or three times, so the queue that the crowded node keeps there must be well under 1 s.
+
+The table has 56 seeds with slow replicas from the seven worst groups, unless it says otherwise. Every row but the first also halves the
+window after a close, and bounds the active batches to 1 s of work. Those two changes were not measured alone. Throughput is the mean count of receipts in the last 6 s of the slowdown.
+
+| First batch size | Least limit | Other changes | Over 2.5 s | Over 3 s | Longest | Throughput |
+|--:|--:|---|--:|--:|--:|--:|
+| 8 | 4 | None; 128 seeds of both kinds | 20 | 14 | 5.2 s | 107.4 |
+| 4 | 4 | The same 128 seeds | 9 | 3 | 4.9 s | 107.0 |
+| 4 | 4 | One active batch; 72 seeds | 16 | 10 | 5.1 s | 60 |
+| 4 | 4 | 16 uploads always active; 72 seeds | 16 | 9 | 4.9 s | 70 |
+| 2 | 2 | 8 uploads always active; 72 seeds | 8 | 4 | 4.0 s | 70 |
+| 2 | 2 | 4 always active, a quarter of the rate in the window; 72 seeds | 6 | 3 | 3.7 s | 65 |
+| 4 | 4 | 8 always active; a small window shrinks early, down to 2 | 11 | 4 | 3.5 s | 67 |
+| 4 | 2 | 16 always active, that window, a batch is formed only when none waits | 7 | 6 | 4.2 s | 72 |
+| 2 | 2 | 8 always active, that window | 6 | 4 | 4.1 s | 69 |
+| **2** | **2** | **4 always active, that window** | **4** | **2** | **3.6 s** | **67** |
+
+Small batches gain the most. A batch of 2 wastes a third of a verifier's time, which the simulation does not charge, and which was not
+measured on real processes. It applies to a burst that is queued before any reply, and while replies take over 0.2 s an upload.
+
+The two seeds that still miss have a liar, so three replicas do all the work, and a burst of faulty uploads at another node directly after a close.
+
+The simulated replica is harsher than a real one there. It frees its worker when a caller disconnects, although its processor is still busy,
+so each queued call of a closed round is charged, not only the first. In an experiment that kept the worker, the seventh row had 5 seeds over 2.5 s and 1 over 3 s.
+The simulation is unchanged.

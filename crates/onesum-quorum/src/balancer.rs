@@ -31,18 +31,19 @@ const TARGET_BATCH_LATENCY: Duration = Duration::from_millis(600);
 /// An older reply says nothing about a burst that begins now.
 const MAX_REPLY_AGE: Duration = Duration::from_millis(200);
 
-/// The active batches take a verifier at most this long in all, unless they are only two. A batch that
-/// needs a second call passes their queue again.
-const MAX_ACTIVE_WORK: Duration = Duration::from_secs(2);
+/// The active batches take a verifier at most this long in all, unless they are only two. A batch of any
+/// client passes their queue up to three times, if it has a faulty upload or a replica lies.
+const MAX_ACTIVE_WORK: Duration = Duration::from_secs(1);
+
+/// This many uploads may always be active. The latency of so few is caused by other clients.
+const MIN_ACTIVE_UPLOAD_COUNT: usize = 4;
 
 /// The uploads of a burst that are active before a reply has shown the replicas' speed.
 const INITIAL_UPLOAD_COUNT: u32 = 24;
 
-/// A batch costs a verifier as much as one more upload, so smaller ones would waste over a fifth of its time.
-const MIN_LIMITED_BATCH_SIZE: usize = 4;
-
-/// The limit before a reply has shown the replicas' speed.
-const INITIAL_BATCH_SIZE: usize = 8;
+/// The lowest limit, which also holds before a reply has shown the replicas' speed. A batch costs a
+/// verifier as much as one more upload, so a smaller one would waste half of its time.
+const MIN_BATCH_LIMIT: usize = 2;
 
 /// The cost of an upload to a verifier, if it is 1 to a replica that checks only seeds.
 const VERIFIER_COST: usize = 3;
@@ -179,9 +180,8 @@ impl Balancer {
     pub fn get_batch_limit(&self) -> usize {
         let state = self.state.lock();
         let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
-
         let doubled_size = 2 * state.get_recent_size().unwrap_or(0);
-        upload_count.clamp(MIN_LIMITED_BATCH_SIZE, doubled_size.max(INITIAL_BATCH_SIZE))
+        upload_count.min(doubled_size).max(MIN_BATCH_LIMIT)
     }
 
     pub fn get_verifier_latency(&self) -> Duration {
@@ -210,7 +210,8 @@ impl Balancer {
             };
             let work_share =
                 (upload_latency * upload_count as u32).div_duration_f64(MAX_ACTIVE_WORK);
-            let work_slot_count = (work_share.min(0.5) * MAX_ACTIVE_BATCHES as f64) as usize;
+            let max_share = (upload_count as f64 / MIN_ACTIVE_UPLOAD_COUNT as f64).min(0.5);
+            let work_slot_count = (work_share.min(max_share) * MAX_ACTIVE_BATCHES as f64) as usize;
             MAX_ACTIVE_BATCHES
                 .div_ceil(state.active_limit)
                 .max(work_slot_count)

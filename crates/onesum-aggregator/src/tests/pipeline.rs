@@ -9,6 +9,7 @@ use futures::stream;
 use onesum_crypto::testing::Check;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Digest, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
+use onesum_quorum::testing::build_prefixes;
 use onesum_state::ledger::{Clock, CoveredPrefix, Extent};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
@@ -85,6 +86,14 @@ impl TestCommitter {
         assert!(results.iter().all(Result::is_ok));
     }
 
+    /// Shows the node that the replicas are fast, so that its next batches are full.
+    async fn raise_batch_limit(&self, cluster: &Cluster) {
+        let (quorum, device_count) = (&self.node.task.quorum, MAX_BATCH_SIZE as u64 / 2);
+        let uploads = build_prefixes(&cluster.enclave.fixture, &self.round, 0..device_count);
+        quorum.certify_batch(&self.round, &uploads).await.unwrap();
+        assert_eq!(quorum.get_max_batch_size(), MAX_BATCH_SIZE);
+    }
+
     /// Returns the updates that it committed, and its void batches.
     fn get_counts(&self) -> (u64, u64) {
         let metrics = &self.node.task.metrics;
@@ -120,8 +129,10 @@ async fn a_full_batch_costs_one_request_to_each_replica_of_a_quorum() {
     let cluster = Cluster::new(2);
     let committer = TestCommitter::start(&cluster).await;
     let phones = cluster.prepare_phones(&committer.round, 2 * MAX_BATCH_SIZE + 1);
+    committer.raise_batch_limit(&cluster).await;
+    let earlier_count = count_signed_batches(&cluster);
     committer.commit_uploads(&phones).await;
-    assert_eq!(count_signed_batches(&cluster), 3 * 3);
+    assert_eq!(count_signed_batches(&cluster), earlier_count + 3 * 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -200,9 +200,10 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
     let (enclave, _, round) = start_round().await;
     let uploads = build_prefixes(&enclave.fixture, &round, 0..32);
     for (upload_ms, expected_sizes) in [
-        (1, [8, 16, 32, 32]),
-        (48, [8, 12, 12, 12]),
-        (200, [8, 4, 4, 4]),
+        (1, [2, 4, 8, 16, 32, 32]),
+        (48, [2, 4, 8, 12, 12, 12]),
+        (200, [2, 3, 3, 3, 3, 3]),
+        (400, [2; 6]),
     ] {
         let compute_delay = move |frame: &[u8]| match Call::from_bytes(frame).unwrap().request {
             Request::SignBatch { uploads, .. } => {

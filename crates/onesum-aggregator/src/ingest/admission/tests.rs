@@ -394,14 +394,31 @@ async fn repeated_failing_uploads_do_not_fill_the_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_queue_that_the_close_discards_limits_the_window_to_the_rate_of_verdicts() {
+async fn a_queue_that_the_close_discards_limits_the_window_to_half_of_the_rate_of_verdicts() {
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
     advance(Duration::from_millis(750)).await;
     uploads.drain(..15);
     uploads.iter().for_each(WindowGuard::abandon_upload);
     drop(uploads);
-    assert_eq!(admission.compute_window_size(), 30);
+    assert_eq!(admission.compute_window_size(), 15);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_window_shrinks_before_a_verdict_is_late() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let mut sizes = Vec::new();
+    for (upload_count, interval_ms) in [(40, 50), (2, 600)] {
+        let uploads: Vec<_> = (0..upload_count)
+            .map(|_| admission.track_verdict(STEP))
+            .collect();
+        for upload in uploads {
+            advance(Duration::from_millis(interval_ms)).await;
+            drop(upload);
+        }
+        sizes.push(admission.compute_window_size());
+    }
+    assert_eq!(sizes, [15, 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,8 +11,8 @@ use super::target::Target;
 
 /// A node with fewer uploads refuses none, unless even those queue at the replicas.
 pub(crate) const MIN_WINDOW_SIZE: usize = 16;
-/// The minimum in that case. A smaller batch would waste a quarter of the replicas' time.
-const MIN_QUEUED_WINDOW_SIZE: usize = 4;
+/// The minimum in that case. A batch of one upload would waste half of the replicas' time.
+const MIN_QUEUED_WINDOW_SIZE: usize = 2;
 /// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
 const INITIAL_CAPACITY: usize = 300;
 const INITIAL_CAPACITY_BYTES: usize = 1 << 30;
@@ -185,7 +185,9 @@ impl Window {
         let work_time =
             (self.expired_verdict_at).map_or(target, |time| time.elapsed().min(target + latency));
         let mut capacity = self.scale_to_target(recent_count, work_time);
-        let is_late = self.target.is_late(latency);
+        // So small a window shows that the replicas are saturated. It was sized for half of the target.
+        let is_late = self.target.is_late(latency)
+            || (self.capacity <= MIN_WINDOW_SIZE && queue_time > target / 2);
         if is_late {
             self.last_late_verdict = Some((upload, Instant::now()));
         }
@@ -196,8 +198,7 @@ impl Window {
             capacity = capacity.min(self.measure_capacity_since(late_upload));
         }
         capacity = match queue_time > latency / 4 {
-            // The replicas are saturated, so a burst at another node can halve this one's share of them.
-            true => (capacity / 2).max(MIN_QUEUED_WINDOW_SIZE),
+            true => limit_queued_capacity(capacity),
             false => capacity.max(MIN_WINDOW_SIZE),
         };
         if is_late || capacity > self.capacity {
@@ -219,7 +220,7 @@ impl Window {
             return;
         }
         let validation_count = self.validation_count - upload.earlier_validation_count;
-        let capacity = (self.scale_to_target(validation_count, busy_time)).max(MIN_WINDOW_SIZE);
+        let capacity = limit_queued_capacity(self.scale_to_target(validation_count, busy_time));
         if self.pending.len() > capacity {
             self.capacity = self.capacity.min(capacity);
         }
@@ -261,4 +262,10 @@ impl Window {
         self.expired_verdict_at = expired_at.or(self.expired_verdict_at);
         self.verdict_times.len()
     }
+}
+
+/// Returns the part of `capacity` that counts while the replicas are saturated, since a burst at
+/// another node can halve this node's share of them.
+fn limit_queued_capacity(capacity: usize) -> usize {
+    (capacity / 2).max(MIN_QUEUED_WINDOW_SIZE)
 }
