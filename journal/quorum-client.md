@@ -112,3 +112,6 @@ The two seeds that still miss have a liar, so three replicas do all the work, an
 The simulated replica is harsher than a real one there. It frees its worker when a caller disconnects, although its processor is still busy,
 so each queued call of a closed round is charged, not only the first. In an experiment that kept the worker, the seventh row had 5 seeds over 2.5 s and 1 over 3 s.
 The simulation is unchanged.
+
+The new timing exposed two gaps in the simulation's own parties. A trainer that retried across a recovery got `round_in_gap`, which is the documented answer.
+And a clone's join was decided just after the clone's removal and the original's restart. The original then correctly asked for one more restart, which no simulated operator gave it.

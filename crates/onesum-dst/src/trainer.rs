@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_client::ClientError;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, ModelDigest, Outcome, RoundNumber};
 use parking_lot::Mutex;
@@ -76,6 +77,10 @@ impl Trainer {
             .await;
         let reply = match &result {
             Ok(()) => AssignmentReply::Accepted,
+            // A recovery has given the round up while the request was retried.
+            Err(ClientError::RoundInGap(_)) if round < cluster.get_last_round() => {
+                AssignmentReply::RoundClosed
+            }
             Err(error) => match error.code() {
                 Some(ErrorCode::ModelConflict) => AssignmentReply::ModelConflict,
                 Some(ErrorCode::RoundClosed) if round < cluster.get_last_round() => {

@@ -67,6 +67,16 @@ impl FaultInjector<'_> {
         self.cluster.replicas[index].start_clone(disk);
         sleep(duration).await;
         self.cluster.replicas[index].remove_instance(keeps_original);
+        // The removed instance's join can be decided after that restart. The remaining one cannot know
+        // that its successor is gone, so the aggregators ask the operator for one more restart.
+        self.wait_for_statuses(&[index], |status| {
+            status.role == Role::Replaced || is_repaired(status)
+        })
+        .await;
+        if self.read_status(index).role == Role::Replaced {
+            trace::record_event(format_args!("the operator restarts replica {index}"));
+            self.cluster.replicas[index].restart();
+        }
         self.wait_for_repair(&[index]).await;
     }
 
@@ -91,26 +101,27 @@ impl FaultInjector<'_> {
 
     /// Waits until the replicas with `indexes` are members that hold their peers' watermarks.
     pub async fn wait_for_catch_up(&self, indexes: &[usize]) {
-        self.wait_for_voters(indexes, |_| true).await;
+        self.wait_for_statuses(indexes, |status| status.role == Role::Voter)
+            .await;
     }
 
     /// Like [`Self::wait_for_catch_up`], and until they have the seeds of every unfinished round.
     pub async fn wait_for_repair(&self, indexes: &[usize]) {
-        self.wait_for_voters(indexes, |status| !status.needs_repair())
-            .await;
+        self.wait_for_statuses(indexes, is_repaired).await;
     }
 
-    async fn wait_for_voters(&self, indexes: &[usize], is_ready: fn(&Status) -> bool) {
-        let is_voter = |&index: &usize| {
-            let status = self.cluster.replicas[index]
-                .get_original()
-                .read_status()
-                .status
-                .statement;
-            status.role == Role::Voter && is_ready(&status)
-        };
-        while !indexes.iter().all(is_voter) {
+    async fn wait_for_statuses(&self, indexes: &[usize], is_ready: fn(&Status) -> bool) {
+        while !(indexes.iter()).all(|&index| is_ready(&self.read_status(index))) {
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }
     }
+
+    fn read_status(&self, index: usize) -> Status {
+        let instance = self.cluster.replicas[index].get_original();
+        instance.read_status().status.statement
+    }
+}
+
+fn is_repaired(status: &Status) -> bool {
+    status.role == Role::Voter && !status.needs_repair()
 }
