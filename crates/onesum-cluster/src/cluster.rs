@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
@@ -41,7 +41,7 @@ pub struct Cluster {
     nodes: Vec<Node>,
     trust: Trust,
     prober: Prober,
-    _lock: File,
+    _lock: files::FileLock,
     _ports: Option<PortReservation>,
 }
 

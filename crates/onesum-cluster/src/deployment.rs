@@ -1,7 +1,6 @@
 //! Changes to an existing deployment, made with the operator's keys.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
@@ -28,7 +27,7 @@ pub struct Deployment {
     pub(crate) spec: DeploymentSpec,
     pub(crate) trust: Trust,
     pub(crate) tls_authority: Authority,
-    _lock: File,
+    _lock: files::FileLock,
 }
 
 impl Deployment {

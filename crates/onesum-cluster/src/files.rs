@@ -144,11 +144,21 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), ClusterError> 
         .map_err(map_io_error("create", path))
 }
 
-/// Deletes `path` with its contents, if it exists.
+/// Deletes `path` with its contents, if it exists. A node that still runs there may add a file meanwhile.
 pub(crate) fn remove_directory(path: &Path) -> Result<(), ClusterError> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.map_err(map_io_error("delete", path)),
+    const MAX_ATTEMPT_COUNT: u32 = 20;
+    let mut attempt_count = 1;
+    loop {
+        match fs::remove_dir_all(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error)
+                if error.kind() == io::ErrorKind::DirectoryNotEmpty
+                    && attempt_count < MAX_ATTEMPT_COUNT =>
+            {
+                attempt_count += 1
+            }
+            result => return result.map_err(map_io_error("delete", path)),
+        }
     }
 }
 
@@ -158,19 +168,38 @@ pub(crate) fn build_private_directory() -> DirBuilder {
     builder
 }
 
-/// Takes an exclusive lock that lasts until the file is dropped or the process ends.
+/// An exclusive lock on a file.
+#[derive(Debug)]
+pub(crate) struct FileLock {
+    file: File,
+    owner_pid: u32,
+}
+
+impl Drop for FileLock {
+    /// Closing the file is not enough: a child that another thread is spawning shares the lock until its `exec`.
+    fn drop(&mut self) {
+        if self.owner_pid == std::process::id() {
+            let _released_by_closing = self.file.unlock();
+        }
+    }
+}
+
+/// Takes an exclusive lock that lasts until it is dropped or the process ends.
 /// Returns `None` if another process holds it.
-pub(crate) fn try_lock(path: &Path) -> Result<Option<File>, ClusterError> {
+pub(crate) fn try_lock(path: &Path) -> Result<Option<FileLock>, ClusterError> {
     let file = File::create(path).map_err(map_io_error("create", path))?;
     match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
+        Ok(()) => Ok(Some(FileLock {
+            file,
+            owner_pid: std::process::id(),
+        })),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(map_io_error("lock", path)(cause)),
     }
 }
 
 /// Takes the lock of the process that runs a host's nodes.
-pub(crate) fn lock_host_directory(directory: &Path) -> Result<File, ClusterError> {
+pub(crate) fn lock_host_directory(directory: &Path) -> Result<FileLock, ClusterError> {
     try_lock(&directory.join(layout::LOCK_FILE))?
         .ok_or_else(|| ClusterError::AlreadyRunning(directory.to_owned()))
 }

@@ -1,7 +1,5 @@
 //! Checks that a deployment is stopped, and that its ledger is as recent as its replicas.
 
-use std::fs::File;
-
 use onesum_launcher::{StateSummary, inspect_state};
 use onesum_migrate::{ConversionError, LedgerSnapshot};
 use onesum_protocol::Version;
@@ -14,7 +12,7 @@ use crate::{ClusterError, Deployment, Role, files, layout};
 
 impl Deployment {
     /// Returns the lock that keeps `onesum up` from starting.
-    pub(super) async fn require_stopped_nodes(&self) -> Result<File, ClusterError> {
+    pub(super) async fn require_stopped_nodes(&self) -> Result<files::FileLock, ClusterError> {
         let lock = files::lock_host_directory(&self.directory)?;
         // Nodes under systemd or on other hosts do not hold that lock.
         for placement in &self.spec.topology.nodes {

@@ -34,6 +34,7 @@ use crate::{Behavior, SimulationError};
 /// Short enough to catch most rounds between their release and their outcome.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const POLLS_PER_FLOOR_REQUEST: u64 = 20;
+const POLLS_PER_REPETITION: u64 = 80;
 
 pub(crate) struct HostileObserver {
     fleet: Arc<Fleet>,
@@ -103,7 +104,9 @@ impl HostileObserver {
             };
             let (round, settled_count) = (target.round.number(), self.update_progress(&target));
             let has_outcome = settled_count >= 2 * round.0;
-            let attempt = Some((boot_nonce, target.state.digest(), has_outcome));
+            // A lost reply can end an attempt early. A repetition cannot delay a round that has its outcome.
+            let repetition = has_outcome.then_some(poll_count / POLLS_PER_REPETITION);
+            let attempt = Some((boot_nonce, target.state.digest(), repetition));
             if settled_count + 1 < 2 * round.0 {
                 if poll_count % POLLS_PER_FLOOR_REQUEST == 0 {
                     self.request_small_release(&target).await;

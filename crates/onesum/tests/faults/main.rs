@@ -115,9 +115,8 @@ async fn one_node_with_an_off_by_one_member_list_is_caught() {
 async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
     let workspace = Workspace::create(FULL_ROUNDS).await;
     let mut deployment = Deployment::start(&workspace, 20).await;
-    // The service halts, so the run ends only by its timeouts.
     let run = workspace.start_simulate(&format!(
-        "{} --start-round 2 --history 0.jsonl --set generator.timeout_seconds=60 --set deployment.aggregator_config='cluster/aggregator-0/config.toml'",
+        "{} --start-round 2 --history 0.jsonl --set deployment.aggregator_config='cluster/aggregator-0/config.toml'",
         deployment.format_arguments(&[])
     ));
     wait_until_async("every replica is at round 2", async || {
