@@ -414,7 +414,14 @@ async fn replicas_that_were_reverted_across_a_roster_change_halt_the_task_until_
         .permit_link(&request_roster_change(&cluster).await);
     cluster.connect_admin().complete_link().await.unwrap();
     cluster.roll_back_replicas(&disks);
-    wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
+    // The ledger is intact, so the node is ready until its first probe of the replicas.
+    let node = cluster.spawn_node().await;
+    wait_until_async("the halt", async || {
+        let reply = node.get(api::CURRENT_ROUND_PATH).await;
+        reply.is_err_and(|problem| problem.detail.contains("onesum recover"))
+    })
+    .await;
+    crash(node).await;
 
     cluster.recover_task().await;
     assert_nodes_work(
