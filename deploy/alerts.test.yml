@@ -278,3 +278,15 @@ tests:
         eval_time: 32m
         exp_samples:
           - { labels: '{alertname="OnesumAwaitingConfirmation"}', value: 1 }
+
+  - name: only an enrolment key with under 30 days left opens a ticket
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x10 }
+      - { series: 'onesum_enrolment_key_expiry_timestamp_seconds{job="onesum-enrolment", instance="a"}', values: 2500000x10 }
+      - { series: 'onesum_enrolment_key_expiry_timestamp_seconds{job="onesum-enrolment", instance="b"}', values: 2700000x10 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="OnesumEnrolmentKeyExpiring"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{instance="a"}', value: 1 }

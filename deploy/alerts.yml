@@ -218,3 +218,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The step {{ $labels.step }} keeps failing at {{ $labels.instance }}. Its log has the cause."
+
+      - alert: OnesumEnrolmentKeyExpiring
+        expr: onesum_enrolment_key_expiry_timestamp_seconds{job="onesum-enrolment"} - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The key of the enrolment server {{ $labels.instance }} expires within 30 days, and its credentials with it. Run `onesum delegate-enrolment`."

@@ -14,6 +14,7 @@ from .votes import OWNER_THRESHOLD, Vote, compute_quorum_size, read_votes, verif
 
 MAX_TASK_COUNT = 64
 MAX_MEASUREMENT_COUNT = 16
+MAX_DELEGATED_KEY_COUNT = 3
 MAX_ENROLMENT_KEY_COUNT = 2
 
 
@@ -159,11 +160,12 @@ def _verify_link(trust: Trust, previous: Link | None, signed: SignedLink, name: 
 def _is_valid_roster(roster: Roster) -> bool:
     key_lists = [
         roster.voting_keys + roster.owner_keys,
-        [*roster.platform_keys, *roster.enrolment_keys],
+        [*roster.platform_keys, *roster.list_issuer_keys()],
     ]
     return (
         len(roster.voting_keys) == len(roster.platform_keys) in REPLICA_COUNTS
         and 1 <= len(roster.enrolment_keys) <= MAX_ENROLMENT_KEY_COUNT
+        and len(roster.delegated_enrolment_keys) <= MAX_DELEGATED_KEY_COUNT
         and 1 <= len(roster.measurements) <= MAX_MEASUREMENT_COUNT
         and all(len(set(keys)) == len(keys) and all(map(is_strong_key, keys)) for keys in key_lists)
     )
@@ -223,6 +225,9 @@ def _read_signed_link(reader: Reader) -> SignedLink:
         owner_keys=[reader.read_bytes(32) for _ in range(OWNER_COUNT)],
         platform_keys=read_keys(),
         enrolment_keys=read_keys(),
+        delegated_enrolment_keys=reader.read_list(
+            lambda: (reader.read_bytes(32), reader.read_integer(8))
+        ),
         measurements=read_keys(),
     )
     kind = LinkKind(reader.read_tag("link kind", len(LinkKind)))

@@ -53,7 +53,13 @@ class Roster:
     owner_keys: list[bytes]
     platform_keys: list[bytes]
     enrolment_keys: list[bytes]
+    # Each key with the Unix time of its expiry.
+    delegated_enrolment_keys: list[tuple[bytes, int]]
     measurements: list[bytes]
+
+    def list_issuer_keys(self) -> list[bytes]:
+        """Returns every key that signs credentials."""
+        return [key for key, _ in self.delegated_enrolment_keys] + self.enrolment_keys
 
 
 class LinkKind(Enum):
@@ -175,7 +181,7 @@ class Task:
             )
             first_round = link.boundaries[self.digest].first_round
             if first_round <= round_number in link.rounds and not has_ended:
-                keys += [key for key in link.roster.enrolment_keys if key not in keys]
+                keys += [key for key in link.roster.list_issuer_keys() if key not in keys]
         return keys
 
     def get_round_task(self, round_number: int) -> "Task":

@@ -135,6 +135,9 @@ impl From<ClientError> for OnesumError {
                 ErrorCode::WrongModel => Self::WrongModel,
                 ErrorCode::InvalidUpload => Self::InvalidUpload,
                 ErrorCode::Revoked => Self::Revoked,
+                ErrorCode::InvalidCredential | ErrorCode::CredentialExpired => {
+                    Self::InvalidCredential
+                }
                 ErrorCode::ResultExpired | ErrorCode::OutcomeLost => Self::ResultExpired,
                 _ => Self::InvalidReply,
             },

@@ -218,6 +218,7 @@ impl TaskRuntime {
                 archive: self.archive.clone(),
             },
             receipt_seconds: self.task.metrics.receipt_seconds.clone(),
+            wall_clock: self.node.wall_clock.clone(),
         };
         let downloads = Downloads {
             ledger_checks: self.ledger_checks.clone(),

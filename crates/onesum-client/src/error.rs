@@ -232,6 +232,8 @@ pub enum RequestError {
     UnknownTask,
     #[error("the receipt is for another round or device")]
     MisaddressedReceipt,
+    #[error("the credential is for another key than the device's")]
+    MisaddressedCredential,
     #[error("the download does not have the expected digest")]
     DigestMismatch,
     #[error(transparent)]

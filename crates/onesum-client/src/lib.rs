@@ -24,6 +24,7 @@
 
 mod bundle;
 mod device;
+mod enrolment;
 mod epochs;
 mod error;
 mod files;
@@ -47,6 +48,7 @@ pub use device::{
     MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, MAX_WITNESS_COUNT, MemoryDevice,
     PrivacyBudget, Settlement, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
 };
+pub use enrolment::EnrolmentExchange;
 pub use epochs::{
     Gap, check_round_status, verify_epochs_reply, verify_outcome_reply,
     verify_witnessed_outcome_reply,
@@ -105,6 +107,7 @@ mod trainer;
 #[cfg(feature = "network")]
 pub use {
     client::Client,
+    enrolment::enroll_device,
     follower::OutcomeFollower,
     network::{Aggregators, BodyStream, HttpTransport, Transport, resolver},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},

@@ -222,7 +222,7 @@ impl Deployment {
     }
 
     /// Returns `spec` with a further node, and that node.
-    fn place_node(
+    pub(crate) fn place_node(
         &self,
         mut spec: DeploymentSpec,
         role: Role,
@@ -244,8 +244,7 @@ impl Deployment {
     /// Fails if running aggregators could not resolve the address of `location`.
     pub(crate) fn check_resolvable(&self, location: &Location) -> Result<(), ClusterError> {
         let has_name = |host: &Location| host.address.parse::<IpAddr>().is_err();
-        let mut peers =
-            (self.spec.topology.nodes.iter()).filter(|node| node.role != Role::Aggregator);
+        let mut peers = (self.spec.topology.nodes.iter()).filter(|node| !node.role.is_public());
         if has_name(location) && !peers.any(|node| has_name(&node.host)) {
             let reason = "the aggregators reach every node by IP address, so their confinement denies DNS; give the host's IP address";
             return Err(ClusterError::InvalidOption(reason.to_owned()));
@@ -254,7 +253,7 @@ impl Deployment {
     }
 
     /// Writes the files of the node at `placement`, and then replaces the deployment's `spec`.
-    fn write_node(
+    pub(crate) fn write_node(
         &mut self,
         spec: DeploymentSpec,
         placement: &Placement,

@@ -4,8 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use onesum_client::DeviceFile;
-use onesum_protocol::{Credential, Device, DeviceId, Document, PublicKey, Roster, SigningKey};
+use onesum_fs::ignore_not_found;
+use onesum_protocol::{
+    Credential, Device, DeviceId, DeviceIdKey, Document, PublicKey, Roster, SigningKey,
+};
 use rayon::prelude::*;
+use zeroize::Zeroizing;
 
 use crate::deployment::find_authority_directory;
 use crate::roster_change::RosterChangeFile;
@@ -15,6 +19,7 @@ use crate::{ClusterError, Deployment, LinkOptions, files, layout, secrets};
 #[derive(Clone)]
 pub struct Enroller {
     key: SigningKey,
+    id_key: DeviceIdKey,
 }
 
 impl Enroller {
@@ -39,7 +44,8 @@ impl Enroller {
                 "it is not the enrolment_key of the trust file, or of the last roster change";
             return Err(ClusterError::from_contents(&path, reason));
         }
-        Ok(Self { key })
+        let id_key = read_device_id_key(&path)?;
+        Ok(Self { key, id_key })
     }
 
     /// Returns the enrolment key.
@@ -49,17 +55,23 @@ impl Enroller {
 
     /// Generates and enrols a device in memory.
     pub fn enroll_device(&self) -> Device {
-        Device::enroll(&self.key)
+        let signing_key = SigningKey::generate();
+        let device_id = self.id_key.derive_id(signing_key.public_key());
+        Device::enroll_as(&self.key, device_id, signing_key)
     }
 
-    /// Enrols a key that a device generated and keeps.
+    /// Enrols a key that a device generated and keeps. A key always gets the same id.
     pub fn issue_credential(&self, device_key: PublicKey) -> Result<Credential, ClusterError> {
         if !device_key.is_strong() {
             return Err(ClusterError::InvalidOption(format!(
                 "{device_key} is not a strong Ed25519 public key"
             )));
         }
-        Ok(Credential::issue(&self.key, device_key))
+        Ok(Credential::issue_with_id_key(
+            &self.key,
+            &self.id_key,
+            device_key,
+        ))
     }
 
     /// Writes `count` new devices to `output_directory` as `DEVICE_ID.json`, in parallel, and
@@ -95,7 +107,11 @@ impl Enroller {
             credential.enrolment.device_id,
             "credential",
         );
-        files::write_new_file(&path, credential.to_bytes(), files::Mode::Public)?;
+        files::replace_files(
+            std::slice::from_ref(&path),
+            &credential.to_bytes(),
+            files::Mode::Public,
+        )?;
         Ok(path)
     }
 }
@@ -117,6 +133,7 @@ impl Deployment {
         };
         self.change_roster(&session, options, add_key).await?;
         let path = self.authority_directory.join(layout::ENROLMENT_KEY_FILE);
+        write_device_id_key(&path, &read_device_id_key(&path)?)?;
         fs::rename(&staged_path, path).map_err(files::map_io_error("rename", &staged_path))?;
         files::sync_filesystem(&self.directory)
     }
@@ -133,6 +150,31 @@ impl Deployment {
             |roster: &mut Roster| roster.enrolment_keys.retain(|key| *key == kept_key);
         self.change_roster(&session, options, retire_keys).await
     }
+}
+
+/// Reads the secret of the deployment whose enrolment key is at `enrolment_key_path`. Until that key is
+/// rotated, the secret derives from it.
+pub(crate) fn read_device_id_key(enrolment_key_path: &Path) -> Result<DeviceIdKey, ClusterError> {
+    let path = enrolment_key_path.with_file_name(layout::DEVICE_ID_KEY_FILE);
+    match ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))? {
+        Some(bytes) => DeviceIdKey::from_bytes(&Zeroizing::new(bytes))
+            .map_err(|error| ClusterError::from_contents(&path, error)),
+        None => Ok(DeviceIdKey::from_enrolment_key(&files::read_key(
+            enrolment_key_path,
+        )?)),
+    }
+}
+
+pub(crate) fn write_device_id_key(
+    enrolment_key_path: &Path,
+    id_key: &DeviceIdKey,
+) -> Result<(), ClusterError> {
+    let paths = [enrolment_key_path.with_file_name(layout::DEVICE_ID_KEY_FILE)];
+    files::replace_files(
+        &paths,
+        &Zeroizing::new(id_key.to_bytes()),
+        files::Mode::Secret,
+    )
 }
 
 fn build_path(directory: &Path, device_id: DeviceId, extension: &str) -> PathBuf {

@@ -18,6 +18,8 @@ pub enum ClusterError {
     #[error("{0}")]
     InvalidOption(String),
     #[error(transparent)]
+    Enrolment(#[from] onesum_enrolment::EnrolmentError),
+    #[error(transparent)]
     InvalidTask(#[from] TaskError),
     #[error("{path} is invalid: {reason}")]
     InvalidFile { path: PathBuf, reason: String },

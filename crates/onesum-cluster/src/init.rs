@@ -5,22 +5,27 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use onesum_aggregator::{
     DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS, MemoryBudget,
     MemoryLimit,
 };
+use onesum_enrolment::IssuerKeys;
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
 use onesum_log::RecoveryBase;
 use onesum_protocol::{
-    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust,
-    ValueType,
+    DeviceIdKey, Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task,
+    TaskParameters, Trust, ValueType,
 };
 use onesum_quorum::LinkRequest;
 use onesum_transport::pki::Authority;
 
+use crate::enrolment::{read_device_id_key, write_device_id_key};
+use crate::enrolment_servers::{DEFAULT_DELEGATION_DAYS, generate_issuer_keys};
 use crate::files::{self, Mode};
+use crate::host::Location;
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, divide_host_memory, measure_spill_share};
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
@@ -70,6 +75,8 @@ pub struct InitOptions {
     pub replica_count: usize,
     /// The number of store servers of the cluster backend.
     pub store_count: usize,
+    /// Whether a single host runs an enrolment server. Separate hosts have the role `enrolment` instead.
+    pub has_enrolment_server: bool,
     /// Where the ledger and the blobs are kept.
     pub backend: Backend,
     /// Separate hosts. They imply `tls` and the cluster backend, and replace the counts.
@@ -111,6 +118,7 @@ impl InitOptions {
         aggregator_count: 3,
         replica_count: 4,
         store_count: LOCAL_REPLICATION_FACTOR,
+        has_enrolment_server: false,
         backend: Backend::Local,
         hosts: None,
         memory_budget_bytes: None,
@@ -178,6 +186,8 @@ struct NewDeployment {
     trust: Trust,
     ceremony: Ceremony,
     enrolment_key: SigningKey,
+    id_key: DeviceIdKey,
+    issuer_keys: IssuerKeys,
     receipt_key: SigningKey,
     genesis: LinkRequest,
     task_keys: TaskKeys,
@@ -187,7 +197,7 @@ struct NewDeployment {
 
 impl NewDeployment {
     fn generate(directory: &Path, options: &InitOptions) -> Result<Self, ClusterError> {
-        let topology = match &options.hosts {
+        let mut topology = match &options.hosts {
             Some(hosts) => Topology::plan_separate_hosts(hosts, options.base_port)?,
             None => Topology::plan_one_host(
                 options.backend,
@@ -197,10 +207,17 @@ impl NewDeployment {
                 options.base_port,
             )?,
         };
+        if options.hosts.is_none() && options.has_enrolment_server {
+            topology.add_node(Role::Enrolment, Location::for_one_host())?;
+        }
         let ceremony = Ceremony::generate(topology.count_replicas());
         let enrolment_key = match &options.enrolment_key {
             Some(path) => files::read_key(path)?,
             None => SigningKey::generate(),
+        };
+        let id_key = match &options.enrolment_key {
+            Some(path) => read_device_id_key(path)?,
+            None => DeviceIdKey::from_enrolment_key(&enrolment_key),
         };
         let task = Task::new(TaskParameters {
             dimension: options.dimension,
@@ -237,7 +254,14 @@ impl NewDeployment {
                 .then(|| tls_authority.certificate_pem().to_owned()),
             task,
         };
-        let base = RecoveryBase::for_new_task(&trust).expect("a new trust file has owner_keys");
+        let mut base = RecoveryBase::for_new_task(&trust).expect("a new trust file has owner_keys");
+        let validity = Duration::from_hours(24) * DEFAULT_DELEGATION_DAYS;
+        let issuer_keys = generate_issuer_keys(&trust, id_key.clone(), validity);
+        if let RecoveryBase::Genesis { roster, .. } = &mut base
+            && topology.select_nodes(Role::Enrolment).next().is_some()
+        {
+            roster.delegated_enrolment_keys = vec![issuer_keys.to_delegated_key()];
+        }
         let [first_owner, second_owner, _] = &task_keys.owner_keys;
         let genesis = LinkRequest::sign_recovery(base, 0, [(0, first_owner), (1, second_owner)]);
         Ok(Self {
@@ -249,6 +273,8 @@ impl NewDeployment {
             trust,
             ceremony,
             enrolment_key,
+            id_key,
+            issuer_keys,
             receipt_key,
             genesis,
             task_keys,
@@ -270,6 +296,7 @@ impl NewDeployment {
             layout::ENROLMENT_KEY_FILE,
             &self.enrolment_key.to_file_bytes(),
         )?;
+        write_device_id_key(&authority.join(layout::ENROLMENT_KEY_FILE), &self.id_key)?;
         write_secret(layout::RECEIPT_KEY_FILE, &self.receipt_key.to_file_bytes())?;
         write_secret(
             layout::TLS_AUTHORITY_KEY_FILE,
@@ -311,6 +338,7 @@ impl NewDeployment {
                 )?,
                 Role::Store => writer.write_store(placement)?,
                 Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,
+                Role::Enrolment => writer.write_enrolment_server(placement, &self.issuer_keys)?,
             }
             nodes.push((
                 placement.host.resolve_directory(directory),

@@ -40,6 +40,14 @@ pub const ENCLAVE_BINARY_FILE: &str = "onesum-enclave";
 
 /// In the authority's directory: the key that signs device credentials.
 pub const ENROLMENT_KEY_FILE: &str = "enrolment.key";
+/// In the authority's directory: the secret that gives each device key its id. If it is absent, it derives from the enrolment key.
+pub const DEVICE_ID_KEY_FILE: &str = "device-id.key";
+/// In an enrolment server's directory: the directory of the next two files, which the server reloads.
+pub const ENROLMENT_SECRETS_DIRECTORY: &str = "secrets";
+/// The delegated key with which the server signs credentials.
+pub const ISSUER_KEYS_FILE: &str = "issuer.key";
+/// The token with which an app's backend enrols any key. The authority's directory has it too.
+pub const BACKEND_TOKEN_FILE: &str = "enrolment.token";
 /// In the authority's directory: the key that assigns a model to a round.
 pub const TRAINER_KEY_FILE: &str = "trainer.key";
 /// In the authority's directory: the keys of the task's owner, in the trust file's order.
@@ -77,6 +85,7 @@ pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const NEW_REPLICAS_FILE: &str = "new-replicas.toml";
 pub(crate) const STAGED_OWNERS_DIRECTORY: &str = "staged-owners";
 pub(crate) const STAGED_ENROLMENT_KEY_FILE: &str = "enrolment.staged.key";
+pub(crate) const STAGED_ISSUER_KEYS_FILE: &str = "issuer.staged.key";
 pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";

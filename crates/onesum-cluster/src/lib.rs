@@ -29,6 +29,7 @@ mod confinement;
 mod deployment;
 mod enclave_upgrade;
 mod enrolment;
+mod enrolment_servers;
 mod error;
 mod etcd;
 mod files;
@@ -71,6 +72,7 @@ pub use confinement::{AccessPolicy, Confinement, WritableDirectories, confine_no
 pub use deployment::Deployment;
 pub use enclave_upgrade::MeasurementChange;
 pub use enrolment::Enroller;
+pub use enrolment_servers::{DEFAULT_DELEGATION_DAYS, DelegationReport};
 pub use error::ClusterError;
 pub use etcd::{add_revocation_list, find_etcd_program};
 pub use files::read_toml;

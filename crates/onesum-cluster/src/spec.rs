@@ -94,7 +94,7 @@ impl DeploymentSpec {
     }
 
     pub fn describe_node(&self, placement: &Placement) -> Result<Node, ClusterError> {
-        let uses_tls = placement.role != Role::Aggregator || self.aggregator.tls;
+        let uses_tls = !placement.role.is_public() || self.aggregator.tls;
         let ports = std::iter::once(placement.port).chain(placement.peer_port);
         Ok(Node {
             name: placement.get_name(),

@@ -457,6 +457,10 @@ pub enum ErrorCode {
     UpgradeRequired,
     /// The credential is not from the task's enrolment authority.
     InvalidCredential,
+    /// The credential's delegated key has expired. Enrol the same key again.
+    CredentialExpired,
+    /// The enrolment's token is missing, wrong, or was used for another key.
+    EnrolmentRefused,
     /// The signature of an entry or a model assignment is wrong, or is for another round or task.
     InvalidSignature,
     /// The device is not in the round's cohort.
@@ -532,6 +536,8 @@ impl ErrorCode {
                 (400, false)
             }
             Self::InvalidCredential
+            | Self::CredentialExpired
+            | Self::EnrolmentRefused
             | Self::InvalidSignature
             | Self::NotSelected
             | Self::Revoked => (403, false),

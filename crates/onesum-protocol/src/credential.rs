@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::signing::SignatureClaim;
-use crate::{DeviceId, Document, Hashable, PublicKey, RoundNumber, Signature, SigningKey, Task};
+use crate::{
+    DeviceId, DeviceIdKey, Document, Hashable, PublicKey, RoundNumber, Signature, SigningKey, Task,
+};
 
 /// What the enrolment authority signs. It names no task, so it outlives a change of model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,18 +35,24 @@ impl Document for Credential {
 }
 
 impl Credential {
-    /// Enrols `device_key` under a fresh random id.
-    #[cfg(feature = "os-rng")]
+    /// Enrols `device_key` under the id that `enrolment_key` always gives it. After a rotation of that
+    /// key, use [`Self::issue_with_id_key`].
     pub fn issue(enrolment_key: &SigningKey, device_key: PublicKey) -> Self {
-        let random = crate::generate_secret();
-        let device_id = DeviceId(std::array::from_fn(|index| random[index]));
-        Self::sign(
-            enrolment_key,
-            Enrolment {
-                device_id,
-                device_key,
-            },
-        )
+        let id_key = DeviceIdKey::from_enrolment_key(enrolment_key);
+        Self::issue_with_id_key(enrolment_key, &id_key, device_key)
+    }
+
+    /// Enrols `device_key` under the id that `id_key` gives it.
+    pub fn issue_with_id_key(
+        enrolment_key: &SigningKey,
+        id_key: &DeviceIdKey,
+        device_key: PublicKey,
+    ) -> Self {
+        let enrolment = Enrolment {
+            device_id: id_key.derive_id(device_key),
+            device_key,
+        };
+        Self::sign(enrolment_key, enrolment)
     }
 
     /// Signs `enrolment` as it is.
@@ -72,9 +80,18 @@ impl Task {
         (self.roster()).map_or(first_key, |roster| &roster.enrolment_keys)
     }
 
-    /// Whether one of [`Self::enrolment_keys`] issued `credential`.
+    /// Lists [`Self::delegated_enrolment_keys`], then [`Self::enrolment_keys`].
+    pub(crate) fn list_issuer_keys(&self) -> Vec<PublicKey> {
+        match self.roster() {
+            Some(roster) => roster.list_issuer_keys().copied().collect(),
+            None => self.enrolment_keys().to_vec(),
+        }
+    }
+
+    /// Whether an enrolment key or a delegated key of the last link issued `credential`. Only a caller
+    /// with a clock can check [`Self::is_credential_expired`].
     pub fn accepts_credential(&self, credential: &Credential) -> bool {
-        (self.enrolment_keys().iter()).any(|&key| credential.is_issued_by(key))
+        (self.list_issuer_keys().into_iter()).any(|key| credential.is_issued_by(key))
     }
 
     /// Lists the enrolment keys of each link under which `round` could take uploads, latest first. A
@@ -82,7 +99,7 @@ impl Task {
     pub(crate) fn list_round_enrolment_keys(&self, round: RoundNumber) -> Vec<PublicKey> {
         let mut keys = Vec::new();
         for (link_index, signed) in self.links().iter().enumerate().rev() {
-            for key in &signed.link.proposal.roster.enrolment_keys {
+            for key in signed.link.proposal.roster.list_issuer_keys() {
                 if self.is_round_of_link(link_index, round, false) && !keys.contains(key) {
                     keys.push(*key);
                 }

@@ -166,7 +166,7 @@ impl Round {
     ///
     /// It accepts only the enrolment keys of the latest link.
     pub fn validate_entries(&self, entries: &[Entry]) -> Result<Vec<ValidEntry>, InvalidEntry> {
-        self.validate_with_keys(entries, self.task().enrolment_keys())
+        self.validate_with_keys(entries, &self.task().list_issuer_keys())
     }
 
     /// Like [`Self::validate_entries`], with the enrolment keys of every link of the round.
@@ -185,14 +185,19 @@ impl Round {
         let mut valid_entries = Vec::with_capacity(entries.len());
         for batch in entries.chunks(SIGNATURE_BATCH_SIZE) {
             let device_claims = batch.iter().map(|entry| entry.to_device_claim(self));
-            let is_batch_signed = match *enrolment_keys {
-                [key] => {
-                    let credentials = batch.iter().map(|entry| entry.credential.to_claim(key));
-                    SignatureClaim::verify_batch(device_claims.chain(credentials)).is_ok()
+            // A credential does not name its issuer. Most share that of the batch's first, and the
+            // single checks cover the others.
+            let issuer = match (enrolment_keys, batch) {
+                ([key], _) => Some(key),
+                (keys, [first, _, ..]) => {
+                    (keys.iter()).find(|&&key| first.credential.is_issued_by(key))
                 }
-                // A credential does not name its issuer.
-                _ => false,
+                _ => None,
             };
+            let is_batch_signed = issuer.is_some_and(|&key| {
+                let credentials = batch.iter().map(|entry| entry.credential.to_claim(key));
+                SignatureClaim::verify_batch(device_claims.chain(credentials)).is_ok()
+            });
             for entry in batch {
                 let signatures = if entry.is_legacy() != self.descriptor().is_legacy() {
                     Err(EntryError::OtherVersion)

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
+use crate::{DelegatedKey, Digest, Hashable, OWNER_KEY_COUNT, PublicKey};
 
 /// The limit on a roster's `measurements`.
 const MAX_MEASUREMENT_COUNT: usize = 16;
 
 /// The limit on a roster's `enrolment_keys`. An entry is checked against each.
 const MAX_ENROLMENT_KEY_COUNT: usize = 2;
+
+/// The limit on a roster's `delegated_enrolment_keys`, for the same reason.
+const MAX_DELEGATED_KEY_COUNT: usize = 3;
 
 /// The number of replicas, with its quorum. Two quorums share at least two replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +86,8 @@ pub struct Roster {
     pub platform_keys: Vec<PublicKey>,
     /// The keys that sign device credentials: one, or during a rotation the new one and then the old.
     pub enrolment_keys: Vec<PublicKey>,
+    /// The keys with which enrolment servers sign credentials, newest first.
+    pub delegated_enrolment_keys: Vec<DelegatedKey>,
     /// The digests of the enclave binaries that may join.
     pub measurements: Vec<Digest>,
 }
@@ -104,8 +109,17 @@ impl Roster {
         if !(1..=MAX_ENROLMENT_KEY_COUNT).contains(&self.enrolment_keys.len()) {
             return Err(RosterError::EnrolmentKeyCount);
         }
-        require_distinct_keys(self.platform_keys.iter().chain(&self.enrolment_keys))?;
+        if self.delegated_enrolment_keys.len() > MAX_DELEGATED_KEY_COUNT {
+            return Err(RosterError::DelegatedKeyCount);
+        }
+        require_distinct_keys(self.platform_keys.iter().chain(self.list_issuer_keys()))?;
         Ok(replica_set)
+    }
+
+    /// Lists every key that signs credentials. The one that most devices have comes first.
+    pub(crate) fn list_issuer_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        let delegated_keys = self.delegated_enrolment_keys.iter().map(|one| &one.key);
+        delegated_keys.chain(&self.enrolment_keys)
     }
 
     /// The size and the quorum of a roster that [`Self::validate`] has accepted.
@@ -175,4 +189,8 @@ pub enum RosterError {
     ReusedKey { replica_index: u8 },
     #[error("enrolment_keys must have 1 or 2 entries; retire the old key before the next rotation")]
     EnrolmentKeyCount,
+    #[error(
+        "delegated_enrolment_keys has over {MAX_DELEGATED_KEY_COUNT} entries; run `onesum delegate-enrolment --retire`"
+    )]
+    DelegatedKeyCount,
 }

@@ -78,6 +78,7 @@ impl Trust {
             authorities: anchor.authorities,
             platform_keys: self.platform_keys.clone(),
             enrolment_keys: vec![anchor.enrolment_key],
+            delegated_enrolment_keys: Vec::new(),
             measurements: self.measurements.clone(),
         })
     }

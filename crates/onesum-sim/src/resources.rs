@@ -132,6 +132,8 @@ fn read_node(entry: &ProcessEntry) -> Vec<(String, ProcessUsage)> {
         Role::Enclave => Component::Enclave,
         Role::Store => Component::Store,
         Role::Etcd => Component::Etcd,
+        // It takes no part in a round.
+        Role::Enrolment => return Vec::new(),
     };
     let Some((usage, parent_pid)) = read_process(entry.pid as i32, component) else {
         return Vec::new();

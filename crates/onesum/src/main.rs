@@ -48,6 +48,8 @@ enum Command {
     Permit(commands::recover::PermitArguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
+    /// Get a device's credential from an enrolment server
+    EnrollDevice(commands::enroll_device::Arguments),
     /// Add an aggregator to a deployment
     AddAggregator(commands::add_node::Arguments),
     /// Remove an aggregator, so that its port is free and it gets no later secret
@@ -78,6 +80,8 @@ enum Command {
     AddReplicas(commands::roster::GrowthArguments),
     /// Replace the key that signs device credentials, in two steps
     RotateEnrolmentKey(commands::roster::EnrolmentArguments),
+    /// Give the enrolment servers a new key that expires, or add a server
+    DelegateEnrolment(commands::delegate_enrolment::Arguments),
     /// Replace the three owner keys
     RotateOwnerKeys(commands::roster::Arguments),
     /// Refuse the later uploads of devices
@@ -102,6 +106,8 @@ enum Command {
     Enclave(commands::node::Arguments),
     /// Run one blob store
     Store(commands::node::ConfinedArguments),
+    /// Run an enrolment server, which gives devices their credentials
+    EnrolmentServer(commands::node::ConfinedArguments),
     /// Run one etcd member, confined to its directory
     Etcd(commands::node::ConfinedArguments),
     /// Time each role's work on one upload or round
@@ -161,6 +167,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Permit(arguments) => commands::recover::run_permit(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
+        Command::EnrollDevice(arguments) => commands::enroll_device::run(arguments),
         Command::AddAggregator(arguments) => commands::add_node::run_add_aggregator(arguments),
         Command::RemoveAggregator(arguments) => {
             commands::add_node::run_remove_aggregator(arguments)
@@ -177,6 +184,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),
         Command::ReplaceReplica(arguments) => commands::roster::run_replacement(arguments),
         Command::AddReplicas(arguments) => commands::roster::run_growth(arguments),
+        Command::DelegateEnrolment(arguments) => commands::delegate_enrolment::run(arguments),
         Command::RotateEnrolmentKey(arguments) => {
             commands::roster::run_enrolment_rotation(arguments)
         }
@@ -191,6 +199,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Activate(arguments) => commands::activate::run(arguments),
         Command::Aggregator(arguments) => commands::node::run_aggregator(arguments),
         Command::Enclave(arguments) => commands::node::run_enclave(arguments),
+        Command::EnrolmentServer(arguments) => commands::node::run_enrolment_server(arguments),
         Command::Store(arguments) => commands::node::run_store(arguments),
         Command::Etcd(arguments) => commands::node::run_etcd(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),

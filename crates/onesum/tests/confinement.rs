@@ -20,7 +20,7 @@ use rustix::fs::{IFlags, Mode, OFlags, XattrFlags, fremovexattr, fsetxattr, ioct
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use support::{Workspace, get_program};
 
-const CONFINED_ROLES: [Role; 3] = [Role::Aggregator, Role::Store, Role::Etcd];
+const CONFINED_ROLES: [Role; 4] = [Role::Aggregator, Role::Store, Role::Etcd, Role::Enrolment];
 
 #[test]
 fn each_role_reaches_only_its_own_files() {
@@ -56,7 +56,7 @@ fn each_role_reaches_only_its_own_files() {
             let public = Permissions::from_mode(0o755);
             assert_denied(fs::set_permissions("../enclave-0", public), "chmod");
             assert!(fs::hard_link("../enclave-0/platform.key", "data/link").is_err());
-            fs::read("tls-authority.pem").unwrap();
+            fs::read(get_readable_path(role)).unwrap();
             fs::write("data/file", "").unwrap();
         });
     }
@@ -68,7 +68,7 @@ fn no_role_changes_metadata_through_a_readable_file() {
     for role in CONFINED_ROLES {
         run_in_node_directory(&workspace, role, || {
             assert_eq!(confine_thread(role), Confinement::Enforced);
-            let file = fs::File::open("tls-authority.pem").unwrap();
+            let file = fs::File::open(get_readable_path(role)).unwrap();
             assert_denied(
                 file.set_permissions(Permissions::from_mode(0o666)),
                 "fchmod",
@@ -182,7 +182,7 @@ fn every_thread_of_a_running_node_is_confined() {
     let mut supervisor = workspace.start_supervisor("task");
     let mut processes = supervisor.wait_until_ready();
     processes.retain(|process| CONFINED_ROLES.contains(&process.role));
-    assert_eq!(processes.len(), 7);
+    assert_eq!(processes.len(), 8);
     // Confinement sets `no_new_privs`, so a thread without it would have started earlier.
     for process in processes {
         for thread in fs::read_dir(format!("/proc/{}/task", process.pid)).unwrap() {
@@ -198,7 +198,9 @@ fn without_landlock_no_node_runs_beside_a_readable_secret() {
     let workspace = Workspace::with_deployment("--backend cluster --aggregators 1");
     workspace.write_file(
         "hosts.toml",
-        include_str!("../../../deploy/hosts.toml").replace("192.0.2.", "127.0.1."),
+        include_str!("../../../deploy/hosts.toml")
+            .replace("192.0.2.", "127.0.1.")
+            .replacen(r#""etcd"]"#, r#""etcd", "enrolment"]"#, 1),
     );
     let base_port = workspace.get_base_port();
     workspace.expect_success(&format!(
@@ -213,7 +215,8 @@ fn without_landlock_no_node_runs_beside_a_readable_secret() {
                 } else {
                     "config.toml"
                 };
-                let command = format!("{role} --config {host_directory}/{role}-0/{file_name}");
+                let name = role.get_command_name();
+                let command = format!("{name} --config {host_directory}/{role}-0/{file_name}");
                 workspace.expect_failure(
                     &command,
                     1,
@@ -285,12 +288,20 @@ fn run_in_node_directory(workspace: &Workspace, role: Role, action: impl FnOnce(
     assert!(result.is_ok(), "failed as {role}");
 }
 
+fn get_readable_path(role: Role) -> &'static str {
+    match role {
+        Role::Enrolment => "secrets/issuer.key",
+        _ => "tls-authority.pem",
+    }
+}
+
 fn confine_thread(role: Role) -> Confinement {
     let path = Path::new("config.toml");
     let policy = match role {
         Role::Aggregator => AccessPolicy::for_aggregator(&read_toml(path).unwrap()),
         Role::Store => AccessPolicy::for_store(&read_toml(path).unwrap()),
         Role::Etcd => AccessPolicy::for_etcd(Path::new(get_program())),
+        Role::Enrolment => AccessPolicy::for_enrolment_server(&read_toml(path).unwrap()),
         Role::Enclave => unreachable!("a replica has its own sandbox"),
     };
     confine_node(&policy).unwrap()

@@ -6,6 +6,7 @@ use std::time::Duration;
 use onesum_protocol::api::{CurrentRound, ErrorCode, OFFSET_HEADER, Problem, encode_base64};
 use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, Round, RoundNumber};
 use onesum_quorum::Quorum;
+use onesum_state::WallClock;
 use onesum_state::ledger::{LedgerView, Revocations};
 use onesum_transport::BodyReader;
 use prometheus::Histogram;
@@ -46,6 +47,7 @@ pub(crate) struct Submissions {
     pub quorum: Quorum,
     pub receipts: Receipts,
     pub receipt_seconds: Histogram,
+    pub wall_clock: WallClock,
 }
 
 /// The bytes of an upload that one request carries.
@@ -195,6 +197,11 @@ impl Submissions {
         let arrival = arrival?;
         let round_with_model = announced.round.clone().with_model(model);
         (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
+        let unix_seconds = (self.wall_clock)().as_secs();
+        if (announced.round.task()).is_credential_expired(&entry.credential, unix_seconds) {
+            let detail = "the key that issued the credential has expired; enrol the device again";
+            return Err(RequestError::new(ErrorCode::CredentialExpired, detail));
+        }
         if let Some(receipt) = self.check_revocation(round, entry, budget).await? {
             return Ok(receipt);
         }

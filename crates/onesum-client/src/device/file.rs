@@ -68,6 +68,14 @@ impl DeviceFile {
         Ok(key.public_key())
     }
 
+    /// Returns the key in the file at `path`, after [`Self::generate_key`] if there is no such file.
+    pub(crate) fn read_or_generate_key(path: &Path) -> Result<SigningKey, DeviceError> {
+        match Self::generate_key(path) {
+            Err(error) if !path.exists() => Err(error),
+            _ => Ok(Contents::read(path)?.decode_key(path)?),
+        }
+    }
+
     /// Returns the public key in a file, with or without a credential.
     pub fn read_public_key(path: impl AsRef<Path>) -> Result<PublicKey, DeviceError> {
         let path = path.as_ref();

@@ -64,7 +64,12 @@ async fn a_second_credential_adds_no_second_member_to_a_round() {
     let path = directory.path().join("device.json");
     let public_key = DeviceFile::generate_key(&path).unwrap();
     let enrol_device = || {
-        let credential = Credential::issue(&mock.fixture.enrolment_key, public_key);
+        // Earlier releases gave a key a new id each time.
+        let id_key = onesum_protocol::DeviceIdKey::from_enrolment_key(
+            &onesum_protocol::SigningKey::generate(),
+        );
+        let credential =
+            Credential::issue_with_id_key(&mock.fixture.enrolment_key, &id_key, public_key);
         Arc::new(DeviceFile::install_credential(&path, credential).unwrap())
     };
     let (client, options) = (mock.build_client(1), build_first_round_options());

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use onesum_admin::StoragePlan;
 use onesum_aggregator::AggregatorConfig;
+use onesum_enrolment::EnrolmentConfig;
 use onesum_state::ReplicaAddresses;
 use onesum_storage::{LedgerConfig, StoreConfig};
 use onesum_transport::ServerConfig;
@@ -77,6 +78,17 @@ impl AccessPolicy {
         if Path::new(layout::POLICY_DIRECTORY).exists() {
             policy.allow_directory(layout::POLICY_DIRECTORY.as_ref());
         }
+        policy
+    }
+
+    /// Permits the files that an enrolment server's config names.
+    pub fn for_enrolment_server(config: &EnrolmentConfig) -> Self {
+        let mut policy = Self::for_server(&config.server, &config.directory);
+        // A rule for a file would not cover its replacement.
+        let directories = [&config.keys, &config.backend_token]
+            .map(|path| onesum_fs::get_parent_directory(path).to_owned());
+        policy.readable_paths.extend(directories);
+        policy.allow_peers(&config.verify_url);
         policy
     }
 

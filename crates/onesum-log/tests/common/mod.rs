@@ -98,6 +98,7 @@ pub fn build_roster(generations: &[u8]) -> Roster {
         },
         platform_keys: list_keys(generations, Platform::derive_platform_key),
         enrolment_keys: vec![derive_enrolment_key()],
+        delegated_enrolment_keys: Vec::new(),
         measurements: vec![MEASUREMENT],
     }
 }

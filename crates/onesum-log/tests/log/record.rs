@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "695da3eef134aa16c9bea16d3d25cfe1828f989e991d083f9d091e7a411c27a7"
+        "eb19bb77a0904785539891542c9958be91be24f787ade6ea97b53d62caf20c4d"
     );
 }
 

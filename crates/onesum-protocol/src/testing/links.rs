@@ -134,6 +134,7 @@ impl Fixture {
             },
             platform_keys: list_public_keys(&self.platform_keys),
             enrolment_keys: vec![self.enrolment_key.public_key()],
+            delegated_enrolment_keys: Vec::new(),
             measurements: self.trust.measurements.clone(),
         }
     }

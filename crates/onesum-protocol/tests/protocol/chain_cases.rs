@@ -201,6 +201,26 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
             edit_roster(&changed, &|roster| roster.enrolment_keys.clear()),
         ),
         reject(
+            "roster change that delegates to the enrolment key",
+            LinkProposal,
+            edit_roster(&changed, &|roster| {
+                let (key, expires_at) = (roster.enrolment_keys[0], 1);
+                roster.delegated_enrolment_keys =
+                    vec![onesum_protocol::DelegatedKey { key, expires_at }];
+            }),
+        ),
+        reject(
+            "roster change with four delegated keys",
+            LinkProposal,
+            edit_roster(&changed, &|roster| {
+                roster.delegated_enrolment_keys =
+                    Vec::from_iter((1..=4).map(|seed| onesum_protocol::DelegatedKey {
+                        key: SigningKey::from_seed(&[seed; 32]).public_key(),
+                        expires_at: 1,
+                    }));
+            }),
+        ),
+        reject(
             "roster change that moves a key",
             LinkProposal,
             edit_roster(&changed, &|roster| roster.platform_keys.swap(1, 2)),

@@ -290,6 +290,10 @@ fn chain() {
             },
             platform_keys: build_keys(0x83, 4),
             enrolment_keys: vec![PublicKey([0x41; 32])],
+            delegated_enrolment_keys: vec![onesum_protocol::DelegatedKey {
+                key: PublicKey([0x42; 32]),
+                expires_at: 259,
+            }],
             measurements: vec![Digest([0x51; 32])],
         };
         let link = Link {
@@ -323,6 +327,7 @@ fn chain() {
             owner_keys       82*96
             platform_keys    04000000 83*128
             enrolment_keys   01000000 41*32
+            delegated_keys   01000000 42*32 0301000000000000
             measurements     01000000 51*32
             kind             {kind_layout}
             log_index        0201000000000000
@@ -334,7 +339,7 @@ fn chain() {
         assert_document(
             &EpochChain::from_links(vec![signed]),
             b"1SEC\x02",
-            772 + kind_size,
+            816 + kind_size,
             &layout,
         );
     }

@@ -183,7 +183,7 @@ impl Injector {
                 (fetch_text(&self.transport, &self.get_url(&node.name), "/metrics").await)
                     .is_some_and(|metrics| metrics.lines().any(|line| line == "onesum_leader 1"))
             }
-            Role::Enclave | Role::Store => false,
+            Role::Enclave | Role::Store | Role::Enrolment => false,
         }
     }
 

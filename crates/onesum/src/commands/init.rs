@@ -144,6 +144,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     let mut options = InitOptions {
+        has_enrolment_server: true,
         dimension: arguments.dimension.unwrap_or(base.dimension),
         value_bits: arguments.value_bits.unwrap_or(base.value_bits),
         max_clients: arguments.max_clients.unwrap_or(base.max_clients),

@@ -1,4 +1,4 @@
-//! `onesum aggregator`, `enclave`, `store` and `etcd`: one node in the foreground.
+//! `onesum aggregator`, `enclave`, `store`, `etcd` and `enrolment-server`: one node in the foreground.
 
 use std::fs;
 use std::io;
@@ -13,6 +13,7 @@ use onesum_cluster::{
     AccessPolicy, ClusterError, Confinement, WritableDirectories, add_revocation_list,
     confine_node, find_etcd_program, layout, measure_memory_share, read_toml,
 };
+use onesum_enrolment::{EnrolmentConfig, EnrolmentServer};
 use onesum_launcher::LauncherConfig;
 use onesum_policy::PolicyGuard;
 use onesum_protocol::{Document, TrustAnchor};
@@ -29,6 +30,9 @@ const RESERVED_FILE_COUNT: u64 = 512;
 
 /// The threads of an aggregator's background tasks, which mostly wait. Uploads and additions have their own.
 const BACKGROUND_THREAD_COUNT: usize = 2;
+
+/// The threads that check and sign enrolments. The register's one thread keeps up with about this many.
+const ENROLMENT_THREAD_COUNT: usize = 4;
 
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -118,6 +122,20 @@ async fn serve_store(config: StoreConfig, shutdown: CancellationToken) -> anyhow
         Err(error) => return Err(error).context(layout::TRUST_ANCHOR_FILE),
     }
     Ok(server.serve(shutdown).await?)
+}
+
+pub fn run_enrolment_server(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let mut config: EnrolmentConfig = arguments.node.load_config()?;
+    fit_open_file_limit(&mut config.server);
+    let directories = arguments.confine_process(&AccessPolicy::for_enrolment_server(&config))?;
+    let serving = serve_node(config, async |config, shutdown| {
+        EnrolmentServer::bind(config).await?.serve(shutdown).await;
+        anyhow::Ok(())
+    });
+    runtime::block_on_threads(
+        ENROLMENT_THREAD_COUNT,
+        watch_directories(directories, serving),
+    )
 }
 
 /// Replaces this process with etcd, which inherits its confinement.

@@ -27,7 +27,7 @@ fn each_device_gets_a_private_file_and_earlier_ones_are_kept() {
 }
 
 #[test]
-fn own_public_key_gets_a_credential() {
+fn own_public_key_gets_a_credential_with_the_same_id_each_time() {
     let workspace = Workspace::with_deployment("");
     let public_key = SigningKey::generate().public_key();
     let path = workspace.expect_success(&format!(
@@ -37,6 +37,9 @@ fn own_public_key_gets_a_credential() {
         Credential::from_bytes(&fs::read(workspace.resolve(path.trim())).unwrap()).unwrap();
     assert_eq!(credential.enrolment.device_key, public_key);
     assert!(credential.is_issued_by(workspace.read_trust().task.parameters().enrolment_key));
+    let command = format!("enroll task --public-key {public_key} --output devices");
+    assert_eq!(workspace.expect_success(&command), path);
+    assert_eq!(list_files(&workspace.resolve("devices")).len(), 1);
 }
 
 #[test]

@@ -50,7 +50,9 @@ fn lists_ready_processes_and_stops_them_all() {
         json[0],
         serde_json::json!({"name": "aggregator-0", "role": "aggregator", "pid": processes[0].pid, "url": url})
     );
-    let (aggregators, enclaves) = processes.split_at(3);
+    let (enrolment_server, others) = processes.split_last().unwrap();
+    assert_eq!(enrolment_server.name, "enrolment-0");
+    let (aggregators, enclaves) = others.split_at(3);
     assert!(
         aggregators
             .iter()
@@ -79,7 +81,7 @@ fn restarts_every_node_that_dies() {
     let workspace = Workspace::with_deployment("--backend cluster --tls");
     let mut supervisor = workspace.start_supervisor("task");
     let before = supervisor.wait_until_ready();
-    assert_eq!(before.len(), 13);
+    assert_eq!(before.len(), 14);
     for process in &before {
         send_signal(process.pid, Signal::KILL);
     }
@@ -129,7 +131,7 @@ fn starts_an_added_node_while_it_waits_for_readiness() {
         workspace.resolve("task/nodes.toml"),
     )
     .unwrap();
-    assert_eq!(supervisor.wait_until_ready().len(), 5);
+    assert_eq!(supervisor.wait_until_ready().len(), 6);
 }
 
 #[test]

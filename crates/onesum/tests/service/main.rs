@@ -12,6 +12,7 @@ mod client_verdicts;
 mod collusion;
 mod copies;
 mod crashes;
+mod enrolment;
 mod harness;
 mod histories;
 mod joins;

@@ -32,7 +32,11 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
-    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    let mut service = Service::start(InitOptions {
+        has_enrolment_server: true,
+        ..build_options(Backend::Cluster)
+    })
+    .await;
     service.run_operator_command("close 1");
     service.expect_abort(1, AbortReason::TooFewMembers).await;
     service.kill_nodes(&["enclave-3", "store-1", "etcd-2"]);
@@ -68,6 +72,9 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
             .run_client_command("status")
             .contains("etcd-2: unavailable")
     );
+    let request = (onesum_transport::build_client(None).unwrap())
+        .get(service.get_enrolment_url().join("/metrics").unwrap());
+    metrics += &request.send().await.unwrap().text().await.unwrap();
     let served_names = list_metric_names(&metrics);
     assert_eq!(list_metric_names(MANUAL), served_names);
     let alert_names = list_metric_names(ALERT_RULES);

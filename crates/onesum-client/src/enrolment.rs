@@ -1,0 +1,68 @@
+//! Gets a device's credential from an enrolment server, for a key that never leaves the device.
+
+use std::path::Path;
+
+use onesum_protocol::api::decode_base64;
+use onesum_protocol::{Credential, EnrolmentReply, EnrolmentRequest, PublicKey, Trust};
+
+use crate::reply::parse_json;
+use crate::{DeviceError, DeviceFile, RequestError, check_status};
+
+/// The exchange with an enrolment server, for a caller with its own HTTP stack.
+pub struct EnrolmentExchange {
+    body: Vec<u8>,
+    device_key: PublicKey,
+}
+
+impl EnrolmentExchange {
+    /// Signs a request with the key in the device file at `path`, which is generated if the file is absent.
+    pub fn prepare(path: &Path, trust: &Trust, token: Option<String>) -> Result<Self, DeviceError> {
+        let key = DeviceFile::read_or_generate_key(path)?;
+        let request = EnrolmentRequest::sign(trust.task.deployment_id(), &key, token);
+        Ok(Self {
+            body: serde_json::to_vec(&request).expect("strings always serialize"),
+            device_key: key.public_key(),
+        })
+    }
+
+    /// The JSON to `PUT` to [`ENROLMENTS_PATH`](onesum_protocol::ENROLMENTS_PATH). It is safe to repeat.
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
+    /// Returns the credential in the server's reply, for [`DeviceFile::install_credential`].
+    pub fn parse_reply(&self, status: u16, body: &[u8]) -> Result<Credential, RequestError> {
+        let reply: EnrolmentReply = parse_json(check_status(status, body)?)?;
+        let credential: Credential = decode_base64(&reply.credential)?;
+        if credential.enrolment.device_key != self.device_key {
+            return Err(RequestError::MisaddressedCredential);
+        }
+        Ok(credential)
+    }
+}
+
+/// Enrols the key in the device file at `path` with the enrolment servers at `urls`, and stores the
+/// credential there. A missing file is created. For an enrolled device, this renews the credential.
+///
+/// `token` is the app's attestation, or the backend's token. The call is safe to repeat after any failure.
+#[cfg(feature = "network")]
+pub async fn enroll_device(
+    path: &Path,
+    trust: &Trust,
+    urls: Vec<url::Url>,
+    token: Option<String>,
+    options: crate::ClientOptions,
+) -> Result<DeviceFile, crate::ClientError> {
+    use onesum_runtime::run_blocking;
+
+    // An app's backend may forward the request, and has a public certificate.
+    let transport = crate::HttpTransport::for_downloads(trust.tls_authority.as_deref(), &urls)?;
+    let servers = crate::Aggregators::new(urls, std::sync::Arc::new(transport), options)?;
+    let (trust, path, key_path) = (trust.clone(), path.to_owned(), path.to_owned());
+    let exchange = run_blocking(move || EnrolmentExchange::prepare(&key_path, &trust, token));
+    let exchange = exchange.await?;
+    let parse = |status, body: &[u8]| exchange.parse_reply(status, body);
+    let body = exchange.body.clone().into();
+    let credential = (servers.put(onesum_protocol::ENROLMENTS_PATH, body, parse)).await?;
+    Ok(run_blocking(move || DeviceFile::install_credential(path, credential)).await?)
+}
