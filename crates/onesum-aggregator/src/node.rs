@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use onesum_protocol::{Digest, MigrationRequired, TaskId, Trust, UrlKey};
+use onesum_protocol::{Digest, TaskId, Trust, UrlKey};
 use onesum_quorum::Quorum;
 use onesum_state::ledger::{Revocations, TaskLedger, build_task_prefix};
 use onesum_state::metered::CallMeter;
@@ -137,7 +137,7 @@ impl NodeContext {
         let metrics = Metrics::new(registry);
         metrics.register_false_replies(quorum.clone());
         Ok(TaskContext {
-            url_key: trust.url_key.ok_or(MigrationRequired)?,
+            url_key: trust.derive_url_key()?,
             has_models: trust.has_models.ok_or(AggregatorError::HasModelsMissing)?,
             staging: Staging::new(self.spill_file.clone(), quota, &trust.task)?.into(),
             failures: FailureLog::new(metrics.step_failures.clone()),

@@ -88,7 +88,6 @@ impl TaskRegistry {
         let has_conflict = entries.iter().map(|entry| &entry.context).any(|other| {
             other.name.as_deref().unwrap_or_default() == name
                 || other.trust.task.id() == trust.task.id()
-                || Some(other.url_key) == trust.url_key
         });
         if has_conflict {
             return Err(AggregatorError::Config(format!(

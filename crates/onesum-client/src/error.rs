@@ -351,7 +351,7 @@ impl RequestError {
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict
-                    | ModelNotPublished
+                    | ModelNotPublished | ErrorCode::UnknownTask | ErrorCode::TaskRetired | ErrorCode::LimitExceeded | ErrorCode::StaleRequest | ErrorCode::TaskConflict
             ),
             _ => false,
         }

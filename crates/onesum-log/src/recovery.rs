@@ -188,6 +188,7 @@ fn build_initial_state(
             last_outcome_digest: task.last_outcome_digest,
             has_outcome: false,
             plan: None,
+            last_round: None,
         };
         (task_id, state)
     });

@@ -92,7 +92,7 @@ impl LogState {
         for (&task_id, task) in &mut self.tasks {
             for offset in task.descriptors.len() as u64..DESCRIPTOR_LOOKAHEAD {
                 let round = task.next_round.advance_by(offset);
-                let is_planned = task.get_last_round().is_none_or(|last| round <= last);
+                let is_planned = task.last_round.is_none_or(|last| round <= last);
                 task.descriptors
                     .extend((is_planned && rounds.contains(&round)).then(|| {
                         Descriptor {
@@ -130,4 +130,6 @@ pub struct TaskState {
     pub has_outcome: bool,
     /// `None` for a task of the genesis, whose spec is in the trust file and cannot change.
     pub plan: Option<TaskPlan>,
+    /// Once the task is retired, no round after this one is described.
+    pub last_round: Option<RoundNumber>,
 }

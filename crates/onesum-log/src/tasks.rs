@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Delegate, Digest, MAX_TASK_COUNT, RoundNumber, Signed, TaskDefinition, TaskId, TaskRequest,
-    TaskSpec, Vote, get_round_range,
+    Delegate, Digest, FIRST_TASK_NAME, MAX_TASK_COUNT, RoundNumber, RoundSettings, Signed,
+    TaskDefinition, TaskId, TaskRequest, TaskSpec, Vote, get_round_range,
 };
 
 use crate::{CommandError, LogState, SeedShare, TaskState, VerifiedState};
@@ -15,8 +15,8 @@ pub struct TaskPlan {
     pub definition: TaskDefinition,
     /// The spec before the last reshape, while a described round still has it.
     pub previous_spec: Option<TaskSpec>,
-    /// Once the task is retired, no round after this one is described.
-    pub last_round: Option<RoundNumber>,
+    /// The settings that the delegate gave the task.
+    pub round_settings: RoundSettings,
 }
 
 impl TaskState {
@@ -33,11 +33,17 @@ impl TaskState {
 
     /// Whether the task is retired, and has no round left.
     pub fn has_ended(&self) -> bool {
-        self.get_last_round().is_some() && self.descriptors.is_empty()
+        self.last_round.is_some() && self.descriptors.is_empty()
     }
 
-    pub(crate) fn get_last_round(&self) -> Option<RoundNumber> {
-        self.plan.as_ref()?.last_round
+    /// The name of the task. A task of the genesis has [`FIRST_TASK_NAME`].
+    pub fn name(&self) -> &str {
+        (self.plan.as_ref()).map_or(FIRST_TASK_NAME, |plan| &plan.definition.spec.name)
+    }
+
+    /// The version of the latest spec. That of a task of the genesis is 1.
+    pub fn spec_version(&self) -> u32 {
+        (self.plan.as_ref()).map_or(1, |plan| plan.definition.spec.version)
     }
 
     /// Drops the previous spec once no described round has it.
@@ -61,10 +67,18 @@ impl LogState {
         &self,
         request: &Signed<TaskRequest>,
     ) -> Result<SeedShare, CommandError> {
-        let task_id = self.clone().change_task(request)?;
+        let task_id = self.check_task_request(request)?;
         (!self.tasks.contains_key(&task_id))
             .then(|| SeedShare::for_creation(task_id))
             .ok_or(TaskChangeError::NoCreation.into())
+    }
+
+    /// Returns the id of the task of `request`, if the request is valid in this state.
+    pub fn check_task_request(
+        &self,
+        request: &Signed<TaskRequest>,
+    ) -> Result<TaskId, TaskChangeError> {
+        self.clone().change_task(request)
     }
 
     /// Applies `request` without describing any round, and returns the id of its task.
@@ -78,6 +92,7 @@ impl LogState {
                 deployment_id,
                 created_task_count,
                 ref spec,
+                round_settings,
             } => {
                 if deployment_id != self.roster.deployment_id {
                     return Err(TaskChangeError::Unauthorized);
@@ -86,13 +101,13 @@ impl LogState {
                     let created_task_count = self.created_task_count;
                     return Err(TaskChangeError::OtherTaskCount { created_task_count });
                 }
-                self.create_task(&delegate, spec)
+                self.create_task(&delegate, spec, round_settings)
             }
             TaskRequest::Reshape { task_id, ref spec } => {
                 let spec_digest = check_spec(&delegate, spec)?;
                 let task =
-                    self.get_created_task(&delegate, task_id, spec.version.wrapping_sub(1))?;
-                let (latest_digest, plan) = task;
+                    self.get_active_task(&delegate, task_id, spec.version.wrapping_sub(1))?;
+                let plan = task.plan.as_mut().ok_or(TaskChangeError::NotCreated)?;
                 if plan.previous_spec.is_some() {
                     return Err(TaskChangeError::ReshapePending);
                 }
@@ -101,14 +116,13 @@ impl LogState {
                 }
                 plan.previous_spec =
                     Some(std::mem::replace(&mut plan.definition.spec, spec.clone()));
-                *latest_digest = spec_digest;
+                task.spec_digest = spec_digest;
                 Ok(task_id)
             }
             TaskRequest::Retire { task_id, version } => {
-                let last_described = (self.tasks.get(&task_id))
-                    .and_then(|task| Some(task.descriptors.last()?.round));
-                let (_, plan) = self.get_created_task(&delegate, task_id, version)?;
-                plan.last_round = Some(last_described.unwrap_or(RoundNumber(0)));
+                let task = self.get_active_task(&delegate, task_id, version)?;
+                let last_described = task.descriptors.last().map(|last| last.round);
+                task.last_round = Some(last_described.unwrap_or(RoundNumber(0)));
                 Ok(task_id)
             }
         }
@@ -118,12 +132,17 @@ impl LogState {
         &mut self,
         delegate: &Delegate,
         spec: &TaskSpec,
+        round_settings: RoundSettings,
     ) -> Result<TaskId, TaskChangeError> {
         let spec_digest = check_spec(delegate, spec)?;
+        if round_settings.round_seconds == 0 || round_settings.retained_rounds == 0 {
+            let reason = "round_seconds and retained_rounds must be at least 1";
+            return Err(TaskChangeError::InvalidSpec(reason.into()));
+        }
         if spec.version != 1 {
             return Err(TaskChangeError::OtherVersion { version: 0 });
         }
-        if self.find_task(&spec.name).is_some() {
+        if spec.name == FIRST_TASK_NAME || self.find_task(&spec.name).is_some() {
             return Err(TaskChangeError::NameInUse);
         }
         let own_tasks =
@@ -151,44 +170,47 @@ impl LogState {
             plan: Some(TaskPlan {
                 definition,
                 previous_spec: None,
-                last_round: None,
+                round_settings,
             }),
+            last_round: None,
         };
         self.tasks.insert(task_id, task);
         self.created_task_count = self.created_task_count.saturating_add(1);
         Ok(task_id)
     }
 
-    /// Returns the latest spec digest and the plan of a task that `delegate` may change at `version`.
-    fn get_created_task(
+    /// Returns a task that `delegate` may change at `version`.
+    fn get_active_task(
         &mut self,
         delegate: &Delegate,
         task_id: TaskId,
         version: u32,
-    ) -> Result<(&mut Digest, &mut TaskPlan), TaskChangeError> {
-        let task = (self.tasks.get_mut(&task_id)).ok_or(TaskChangeError::NotCreated)?;
-        let plan = task.plan.as_mut().ok_or(TaskChangeError::NotCreated)?;
-        let latest = &plan.definition.spec;
-        if !latest.name.starts_with(&delegate.name_prefix) {
+    ) -> Result<&mut TaskState, TaskChangeError> {
+        let task = (self.tasks.get_mut(&task_id)).ok_or(TaskChangeError::UnknownTask)?;
+        if !task.name().starts_with(&delegate.name_prefix) {
             return Err(TaskChangeError::LimitExceeded("name_prefix".into()));
         }
-        if plan.last_round.is_some() {
+        if task.last_round.is_some() {
             return Err(TaskChangeError::Retired);
         }
-        if version != latest.version {
-            let version = latest.version;
+        if version != task.spec_version() {
+            let version = task.spec_version();
             return Err(TaskChangeError::OtherVersion { version });
         }
-        Ok((&mut task.spec_digest, plan))
+        Ok(task)
     }
 
-    /// Removes a task that has ended.
+    /// Removes a created task that has ended. The first task stays, since its ledger mark is the deployment's.
     pub(crate) fn delete_task(&mut self, task_id: TaskId) -> Result<(), CommandError> {
         let task = self
             .tasks
             .remove(&task_id)
             .ok_or(CommandError::UnknownTask)?;
-        (task.has_ended().then_some(())).ok_or(TaskChangeError::NotEnded.into())
+        match (task.has_ended(), task.plan) {
+            (false, _) => Err(TaskChangeError::NotEnded.into()),
+            (true, None) => Err(TaskChangeError::NotCreated.into()),
+            (true, Some(_)) => Ok(()),
+        }
     }
 
     fn list_names(&self) -> impl Iterator<Item = (TaskId, &str)> {
@@ -242,9 +264,11 @@ pub enum TaskChangeError {
     NameInUse,
     #[error("a reshape cannot change the task's name")]
     OtherName,
-    #[error("the deployment has {MAX_TASK_COUNT} tasks; delete one first")]
+    #[error("the deployment has {MAX_TASK_COUNT} tasks, which is the limit; retire one first")]
     TooManyTasks,
-    #[error("no task that a delegate created has this task_id")]
+    #[error("the log has no task with this task_id")]
+    UnknownTask,
+    #[error("the spec of the task `{FIRST_TASK_NAME}` is in the trust file; create another task")]
     NotCreated,
     #[error("a described round still has the spec before the last reshape")]
     ReshapePending,

@@ -50,7 +50,7 @@ pub const TASKS_PATH: &str = "/v2/tasks";
 impl Trust {
     /// Returns the prefix of the task's paths. It contains `url_key`, so keep it out of logs.
     pub fn build_base_path(&self) -> Result<String, MigrationRequired> {
-        let url_key = self.url_key.ok_or(MigrationRequired)?;
+        let url_key = self.derive_url_key()?;
         Ok(format!("{TASKS_PATH}/{}", url_key.to_segment()))
     }
 
@@ -518,6 +518,16 @@ pub enum ErrorCode {
     /// The aggregator is starting, draining or cut off from its storage. An upload may or may not
     /// be saved.
     Unavailable,
+    /// The catalogue has no task with that name or id.
+    UnknownTask,
+    /// Final: the task is retired, and the round takes no uploads or will never exist.
+    TaskRetired,
+    /// A task request exceeds a limit of its delegate or of the deployment.
+    LimitExceeded,
+    /// A task request names an earlier `created_task_count` or version, as a replayed one does.
+    StaleRequest,
+    /// The name of a task request is in use, or its task is retired or has a pending reshape.
+    TaskConflict,
     /// A code from a later release.
     #[serde(other)]
     Unknown,
@@ -540,10 +550,13 @@ impl ErrorCode {
             | Self::EnrolmentRefused
             | Self::InvalidSignature
             | Self::NotSelected
+            | Self::LimitExceeded
             | Self::Revoked => (403, false),
-            Self::NotFound | Self::RoundAborted | Self::NotMember | Self::ModelNotPublished => {
-                (404, false)
-            }
+            Self::NotFound
+            | Self::UnknownTask
+            | Self::RoundAborted
+            | Self::NotMember
+            | Self::ModelNotPublished => (404, false),
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
             Self::MethodNotAllowed => (405, false),
             Self::IncompleteBody => (408, true),
@@ -552,12 +565,15 @@ impl ErrorCode {
             | Self::StaleRoundKeys
             | Self::WrongModel
             | Self::ModelConflict
+            | Self::StaleRequest
+            | Self::TaskConflict
             | Self::UntrustedReceiptKey => (409, false),
             Self::RangeNotSatisfiable => (416, false),
             Self::InvalidUpload => (422, false),
             Self::UpgradeRequired => (426, false),
             Self::RoundClosed
             | Self::RoundFull
+            | Self::TaskRetired
             | Self::RoundInGap
             | Self::ResultExpired
             | Self::OutcomeLost => (410, false),

@@ -322,7 +322,7 @@ impl Trust {
     }
 
     /// Returns the trust of the created task `definition`, under this trust's chain. It has that task's
-    /// trainers and no schema, and still this trust's `url_key`.
+    /// trainers and no schema.
     ///
     /// It verifies only rounds that have the definition's spec.
     pub fn for_task(&self, definition: &TaskDefinition) -> Result<Self, EpochError> {

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_crypto::Layout;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Hashable, PublicKey, RoundNumber, TaskError, TaskId, TaskParameters, ValueType,
@@ -9,6 +10,9 @@ use crate::{
 
 /// The limit on the length of a task's name, in bytes.
 pub const MAX_TASK_NAME_LENGTH: usize = 64;
+
+/// The name of the trust file's task. No created task can have it.
+pub const FIRST_TASK_NAME: &str = "default";
 
 /// The limit on a task's `trainer_keys`.
 pub const MAX_TRAINER_KEY_COUNT: usize = 4;
@@ -121,6 +125,22 @@ impl TaskDefinition {
     }
 }
 
+impl crate::Document for TaskDefinition {
+    const NAME: &'static str = "task definition";
+    const MAGIC: [u8; 4] = *b"1STD";
+}
+
+/// The settings of a task that only aggregators enforce. An operator can change them in service.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct RoundSettings {
+    /// The duration of a round. It is at least 1.
+    pub round_seconds: u32,
+    /// How many of the latest rounds keep their sum and member list. It is at least 1.
+    pub retained_rounds: u64,
+}
+
 /// What a delegate signs to change the deployment's tasks. Each request is valid in only one state of its
 /// task, so a replay fails.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -133,6 +153,8 @@ pub enum TaskRequest {
         created_task_count: u64,
         /// Version 1.
         spec: TaskSpec,
+        /// The settings with which the task starts.
+        round_settings: RoundSettings,
     },
     /// Gives a task another spec, from the next round that is described.
     Reshape {
@@ -145,13 +167,18 @@ pub enum TaskRequest {
     Retire {
         /// The task.
         task_id: TaskId,
-        /// The version of its latest spec.
+        /// The version of its latest spec, or 1 for the first task.
         version: u32,
     },
 }
 
 impl Hashable for TaskRequest {
     const CONTEXT: &'static str = "onesum v3 task request";
+}
+
+impl crate::Document for crate::Signed<TaskRequest> {
+    const NAME: &'static str = "task request";
+    const MAGIC: [u8; 4] = *b"1STR";
 }
 
 /// A key that may sign a [`TaskRequest`], within the owners' limits.
@@ -174,6 +201,19 @@ pub struct Delegate {
 }
 
 impl Delegate {
+    /// Returns a delegate that only the limits of the protocol bind.
+    pub fn without_limits(key: PublicKey) -> Self {
+        Self {
+            key,
+            name_prefix: String::new(),
+            max_task_count: u32::MAX,
+            max_dimension: u32::MAX,
+            max_clients: u32::MAX,
+            max_selection_ppm: crate::SELECT_ALL_PPM,
+            min_member_count: crate::MIN_MEMBER_COUNT,
+        }
+    }
+
     /// Returns the name of a limit that `spec` exceeds. It does not count tasks.
     pub fn find_exceeded_limit(&self, spec: &TaskSpec) -> Option<&'static str> {
         let limits = [

@@ -22,7 +22,7 @@ pub const OWNER_THRESHOLD: usize = 2;
 pub struct Trust {
     /// The file's format version, which is the protocol version of `task`.
     pub version: u32,
-    /// The key in the task's URLs. Version 1 has none.
+    /// The key in the first task's URLs. Version 1 has none. See [`Self::derive_url_key`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub url_key: Option<UrlKey>,
     /// The [`OWNER_KEY_COUNT`] distinct keys of the task's owner. Version 1 has none.
@@ -56,6 +56,15 @@ pub struct Trust {
 impl Trust {
     /// The format version of a new trust file. Versions 1 and 2 are still read.
     pub const VERSION: u32 = 3;
+
+    /// Returns the key in the URLs of `task`. That of a created task hashes `url_key` and the task's id.
+    pub fn derive_url_key(&self) -> Result<UrlKey, MigrationRequired> {
+        let url_key = self.url_key.ok_or(MigrationRequired)?;
+        Ok(match self.task.definition() {
+            None => url_key,
+            Some(_) => url_key.for_task(self.task.id()),
+        })
+    }
 
     /// Returns what verifies the deployment's genesis.
     pub fn to_anchor(&self) -> Result<TrustAnchor, MigrationRequired> {
@@ -101,6 +110,13 @@ impl UrlKey {
     pub fn generate() -> Self {
         let random = crate::generate_secret();
         Self(std::array::from_fn(|index| random[index]))
+    }
+
+    /// Derives the key of the created task `task_id` from this key of the first task.
+    #[must_use]
+    pub fn for_task(self, task_id: crate::TaskId) -> Self {
+        let digest = Digest::hash_in_context("onesum v3 task url key", &(self, task_id));
+        Self(std::array::from_fn(|index| digest.0[index]))
     }
 
     /// Formats the key as a segment of a path.

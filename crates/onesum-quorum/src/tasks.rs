@@ -1,24 +1,23 @@
-//! Creates, reshapes, retires and deletes the deployment's tasks. No command of `onesum` uses this yet.
+//! Creates, reshapes, retires and deletes the deployment's tasks.
 
 use onesum_enclave::message::Request;
-use onesum_log::{self as log, Command, LogState, TaskPlan, VerifiedState};
-use onesum_protocol::{Signed, TaskDefinition, TaskId, TaskRequest, Vote};
+use onesum_log::{self as log, Command, LogState, VerifiedState};
+use onesum_protocol::{Signed, TaskId, TaskRequest, Vote};
 
 use crate::proposer::Step;
 use crate::{Quorum, QuorumError};
 
 impl Quorum {
-    /// Has the log decide `request`, and returns the definition of its task with the latest spec.
-    /// [`onesum_protocol::Trust::for_task`] and [`Self::with_trust`] turn that into the task's client.
+    /// Has the log decide `request`, and returns the id of its task.
     ///
     /// It can be repeated: it succeeds if the latest state already shows the request's effect.
-    pub async fn change_task(
+    pub async fn decide_task_request(
         &self,
         request: &Signed<TaskRequest>,
-    ) -> Result<TaskDefinition, QuorumError> {
+    ) -> Result<TaskId, QuorumError> {
         let plan_step = |state: VerifiedState| async move {
-            if let Some(plan) = find_changed_task(state.state(), &request.statement) {
-                return Ok(Step::Done(plan.definition.clone()));
+            if let Some(task_id) = find_changed_task(state.state(), &request.statement) {
+                return Ok(Step::Done(task_id));
             }
             let seed_shares = match request.statement {
                 TaskRequest::Create { .. } => self.fetch_creation_shares(&state, request).await?,
@@ -59,21 +58,30 @@ impl Quorum {
 }
 
 /// Returns the task of `request`, if `state` shows that the request was decided.
-fn find_changed_task<'a>(state: &'a LogState, request: &TaskRequest) -> Option<&'a TaskPlan> {
-    let get_plan = |task_id| state.tasks.get(&task_id)?.plan.as_ref();
-    match request {
+fn find_changed_task(state: &LogState, request: &TaskRequest) -> Option<TaskId> {
+    let get_definition = |task_id| Some(&state.tasks.get(&task_id)?.plan.as_ref()?.definition);
+    let (task_id, is_decided) = match *request {
         TaskRequest::Create {
             created_task_count,
-            spec,
+            ref spec,
             ..
-        } => get_plan(state.find_task(&spec.name)?).filter(|plan| {
-            plan.definition.created_task_count == *created_task_count
-                && Ok(plan.definition.first_spec_digest) == spec.compute_digest()
-        }),
-        TaskRequest::Reshape { task_id, spec } => {
-            get_plan(*task_id).filter(|plan| plan.definition.spec == *spec)
+        } => {
+            let task_id = state.find_task(&spec.name)?;
+            let definition = get_definition(task_id)?;
+            let is_decided = definition.created_task_count == created_task_count
+                && Ok(definition.first_spec_digest) == spec.compute_digest();
+            (task_id, is_decided)
         }
-        TaskRequest::Retire { task_id, version } => get_plan(*task_id)
-            .filter(|plan| plan.last_round.is_some() && plan.definition.spec.version == *version),
-    }
+        TaskRequest::Reshape { task_id, ref spec } => {
+            (task_id, get_definition(task_id)?.spec == *spec)
+        }
+        TaskRequest::Retire { task_id, version } => {
+            let task = state.tasks.get(&task_id)?;
+            (
+                task_id,
+                task.last_round.is_some() && task.spec_version() == version,
+            )
+        }
+    };
+    is_decided.then_some(task_id)
 }

@@ -43,7 +43,7 @@ async fn create_later_task(first: &Cluster, name: &str, dimension: u32) -> Clust
 async fn start_task(node: &TestNode, name: &str, cluster: &Cluster) -> TestNode {
     (node.tasks.start_task(name, cluster.trust().clone())).unwrap();
     let base_path = cluster.trust().build_base_path().unwrap();
-    let url_key = cluster.trust().url_key.unwrap().to_segment();
+    let url_key = cluster.trust().derive_url_key().unwrap().to_segment();
     let handle = TestNode {
         address: node.address,
         url: format!("http://{}{base_path}", node.address),

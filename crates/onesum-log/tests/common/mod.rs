@@ -577,6 +577,7 @@ pub fn build_creation_request(state: &VerifiedState, spec: TaskSpec) -> TaskRequ
         deployment_id: TRUST.task.id().0,
         created_task_count: state.state().created_task_count,
         spec,
+        round_settings: onesum_protocol::testing::Fixture::ROUND_SETTINGS,
     }
 }
 

@@ -141,9 +141,15 @@ fn only_a_current_delegate_changes_tasks_and_only_its_own() {
         deployment_id: Digest([1; 32]),
         created_task_count: state.state().created_task_count,
         spec: build_spec("a.second"),
+        round_settings: onesum_protocol::testing::Fixture::ROUND_SETTINGS,
     };
     assert_refused(&state, build_task_change(foreign), Unauthorized);
-    assert_refused(&state, build_retirement(get_task_id(0), 1), NotCreated);
+    let first_retirement = build_retirement(get_task_id(0), 1);
+    assert_refused(
+        &state,
+        first_retirement,
+        LimitExceeded("name_prefix".into()),
+    );
     assert_refused(&state, Command::DeleteTask(get_task_id(0)), NotEnded);
 
     let other = Delegate {
@@ -160,6 +166,24 @@ fn only_a_current_delegate_changes_tasks_and_only_its_own() {
     };
     let takeover = sign_as_other(TaskRequest::Reshape { task_id, spec });
     assert_refused(&state, takeover, LimitExceeded("name_prefix".into()));
+}
+
+#[test]
+fn the_first_task_has_a_reserved_name_and_is_retired_but_not_reshaped_or_deleted() {
+    let (state, _) = start_with_task();
+    let delegate = Delegate::without_limits(build_delegate().key);
+    let state = apply_command(&state, &build_custom_delegation(&state, vec![delegate])).unwrap();
+    let (task_id, name) = (get_task_id(0), onesum_protocol::FIRST_TASK_NAME);
+    assert_refused(&state, build_creation(&state, build_spec(name)), NameInUse);
+    assert_refused(
+        &state,
+        build_reshape(task_id, build_next_spec(2)),
+        NotCreated,
+    );
+    let state = apply_command(&state, &build_retirement(task_id, 1)).unwrap();
+    let state = abort_rounds(&state, task_id, DESCRIPTOR_LOOKAHEAD);
+    assert!(state.state().tasks[&task_id].has_ended());
+    assert_refused(&state, Command::DeleteTask(task_id), NotCreated);
 }
 
 #[test]
@@ -273,8 +297,7 @@ fn no_order_of_replayed_task_commands_changes_a_described_round_or_revives_a_tas
         let task = state.state().tasks.get(&task_id);
         // An active task has at most ten rounds, which is enough for two reshapes.
         let has_next_round = task.is_some_and(|task| {
-            !task.has_ended()
-                && (task.next_round.0 <= 10 || task.plan.as_ref().unwrap().last_round.is_some())
+            !task.has_ended() && (task.next_round.0 <= 10 || task.last_round.is_some())
         });
         let abort = has_next_round.then(|| build_next_abort_command(&state, task_id));
         for command in commands.iter().chain(&abort) {
@@ -287,7 +310,7 @@ fn no_order_of_replayed_task_commands_changes_a_described_round_or_revives_a_tas
                     let plan = task.plan.as_ref().unwrap();
                     assert_eq!(
                         Some(task.next_round),
-                        plan.last_round.map(RoundNumber::next)
+                        task.last_round.map(RoundNumber::next)
                     );
                     *deletions_by_version
                         .entry(plan.definition.spec.version)
@@ -325,11 +348,11 @@ fn assert_task_step(task: &TaskState, next: &TaskState) {
     );
     assert!(ended_count == 1 || task.release.is_none() || next.release == task.release);
     assert!(plan.definition.spec.version <= next_plan.definition.spec.version);
-    if plan.last_round.is_some() {
+    if task.last_round.is_some() {
         assert_eq!(next.descriptors, task.descriptors[ended_count..]);
         assert_eq!(
-            (next_plan.last_round, &next_plan.definition),
-            (plan.last_round, &plan.definition)
+            (next.last_round, &next_plan.definition),
+            (task.last_round, &plan.definition)
         );
     }
     for descriptor in &next.descriptors {

@@ -1,23 +1,18 @@
 //! A delegate without limits, and the tasks that it creates.
 
 use super::{Fixture, derive_key};
-use crate::{
-    Delegate, MIN_MEMBER_COUNT, SELECT_ALL_PPM, Signed, SignedPolicy, TaskDefinition, TaskRequest,
-    TaskSpec, UrlKey,
-};
+use crate::{Delegate, RoundSettings, Signed, SignedPolicy, TaskDefinition, TaskRequest, TaskSpec};
 
 impl Fixture {
+    /// The settings of a created task, whose rounds end only when a test closes them.
+    pub const ROUND_SETTINGS: RoundSettings = RoundSettings {
+        round_seconds: 3_600,
+        retained_rounds: 480,
+    };
+
     /// Signs the next policy, in which the signer of [`Self::sign_task_request`] may create any task.
     pub fn sign_delegation(&self) -> SignedPolicy {
-        let delegate = Delegate {
-            key: derive_key("delegate", 0).public_key(),
-            name_prefix: String::new(),
-            max_task_count: u32::MAX,
-            max_dimension: u32::MAX,
-            max_clients: u32::MAX,
-            max_selection_ppm: SELECT_ALL_PPM,
-            min_member_count: MIN_MEMBER_COUNT,
-        };
+        let delegate = Delegate::without_limits(derive_key("delegate", 0).public_key());
         self.sign_policy(|policy| policy.delegates.push(delegate))
     }
 
@@ -39,15 +34,14 @@ impl Fixture {
             deployment_id: self.trust.task.deployment_id(),
             created_task_count,
             spec,
+            round_settings: Self::ROUND_SETTINGS,
         })
     }
 
-    /// Returns this deployment's keys with the trust of a created task, which has its own `url_key`.
+    /// Returns this deployment's keys with the trust of a created task.
     #[must_use]
     pub fn for_task(&self, definition: &TaskDefinition) -> Self {
-        let mut trust = (self.trust.for_task(definition)).expect("the chain has the task's link");
-        let id_bytes = definition.compute_id().0.0;
-        trust.url_key = Some(UrlKey(std::array::from_fn(|index| id_bytes[index])));
+        let trust = (self.trust.for_task(definition)).expect("the chain has the task's link");
         Self {
             trust,
             ..self.clone()

@@ -1,11 +1,11 @@
 //! Creates tasks as a fixture's delegate.
 
 use onesum_log::{Command, VerifiedState};
-use onesum_protocol::TaskSpec;
 use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Signed, TaskDefinition, TaskRequest, TaskSpec};
 
-use crate::Quorum;
 use crate::proposer::Step;
+use crate::{Quorum, QuorumError};
 
 /// Creates a task with the parameters of `fixture` after `edit`, and returns the fixture of that task.
 /// If the policy has no delegate, it first adds the fixture's.
@@ -34,4 +34,20 @@ pub async fn create_task(
     let request = latest.sign_creation(created_task_count, name, edit);
     let definition = quorum.change_task(&request).await;
     latest.for_task(&definition.expect("the replicas create the task"))
+}
+
+impl Quorum {
+    /// Like [`Self::decide_task_request`], but returns the latest definition of the created task.
+    ///
+    /// # Panics
+    /// If `request` retires the first task.
+    pub async fn change_task(
+        &self,
+        request: &Signed<TaskRequest>,
+    ) -> Result<TaskDefinition, QuorumError> {
+        let task_id = self.decide_task_request(request).await?;
+        let state = self.load_state().await?;
+        let plan = state.state().tasks[&task_id].plan.clone();
+        Ok(plan.expect("a delegate created the task").definition)
+    }
 }
