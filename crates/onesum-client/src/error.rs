@@ -351,7 +351,12 @@ impl RequestError {
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict
-                    | ModelNotPublished | ErrorCode::UnknownTask | ErrorCode::TaskRetired | ErrorCode::LimitExceeded | ErrorCode::StaleRequest | ErrorCode::TaskConflict
+                    | ModelNotPublished
+                    | ErrorCode::UnknownTask
+                    | ErrorCode::TaskRetired
+                    | ErrorCode::LimitExceeded
+                    | ErrorCode::StaleRequest
+                    | ErrorCode::TaskConflict
             ),
             _ => false,
         }

@@ -28,6 +28,7 @@ pub struct CertifiedState {
 impl Document for CertifiedState {
     const NAME: &'static str = "certified log state";
     const MAGIC: [u8; 4] = *b"1LCS";
+    const VERSION: u8 = 2;
 }
 
 /// A [`CertifiedState`] whose signatures have all been verified. Clones share their data.

@@ -44,6 +44,7 @@ struct BallotSeed([u8; 32]);
 impl Document for StoredRecord {
     const NAME: &'static str = "log record";
     const MAGIC: [u8; 4] = *b"1LRC";
+    const VERSION: u8 = 2;
 }
 
 impl Record {
