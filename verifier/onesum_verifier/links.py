@@ -236,6 +236,7 @@ def _read_signed_link(reader: Reader) -> SignedLink:
         earlier_epochs = read_epochs(reader)
         # A task's other fields only propose its boundary.
         spec_digests = reader.read_list(lambda: reader.read_bytes(80)[:32])
+        reader.read_bytes(32 * reader.read_tag("delegate_key", 2))
     elif kind is LinkKind.RECOVERY:
         reader.read_bytes(32)  # base_digest
         absent_indexes = reader.read_list(lambda: reader.read_integer(1))
@@ -243,6 +244,7 @@ def _read_signed_link(reader: Reader) -> SignedLink:
     proposal_digest = reader.hash_since(start, "onesum v3 link proposal")
     reader.read_bytes(8 + 32)  # log_index and members_digest
     boundaries = reader.read_list(read_boundary)
+    reader.read_list(lambda: reader.read_bytes(40))  # deleted_tasks
     digest = reader.hash_since(start, "onesum v3 link")
     task_ids = [task_id for task_id, _ in boundaries]
     return SignedLink(

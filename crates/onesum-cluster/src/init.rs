@@ -191,6 +191,7 @@ struct NewDeployment {
     receipt_key: SigningKey,
     genesis: LinkRequest,
     task_keys: TaskKeys,
+    delegate_key: SigningKey,
     tls_authority: Authority,
     enclave_binary: PathBuf,
 }
@@ -262,6 +263,8 @@ impl NewDeployment {
         {
             roster.delegated_enrolment_keys = vec![issuer_keys.to_delegated_key()];
         }
+        let delegate_key = SigningKey::generate();
+        let base = base.with_delegate(delegate_key.public_key());
         let [first_owner, second_owner, _] = &task_keys.owner_keys;
         let genesis = LinkRequest::sign_recovery(base, 0, [(0, first_owner), (1, second_owner)]);
         Ok(Self {
@@ -278,6 +281,7 @@ impl NewDeployment {
             receipt_key,
             genesis,
             task_keys,
+            delegate_key,
             tls_authority,
             enclave_binary,
         })
@@ -306,6 +310,10 @@ impl NewDeployment {
             &authority.join(layout::TLS_AUTHORITY_FILE),
             self.tls_authority.certificate_pem(),
             Mode::Public,
+        )?;
+        write_secret(
+            layout::DELEGATE_KEY_FILE,
+            &self.delegate_key.to_file_bytes(),
         )?;
         self.task_keys.store_if_absent(&authority)?;
         store_request(&authority.join(layout::GENESIS_FILE), &self.genesis)?;

@@ -50,6 +50,8 @@ pub const ISSUER_KEYS_FILE: &str = "issuer.key";
 pub const BACKEND_TOKEN_FILE: &str = "enrolment.token";
 /// In the authority's directory: the key that assigns a model to a round.
 pub const TRAINER_KEY_FILE: &str = "trainer.key";
+/// In the authority's directory: the key of the first delegate, which creates, reshapes and retires tasks.
+pub const DELEGATE_KEY_FILE: &str = "delegate.key";
 /// In the authority's directory: the keys of the task's owner, in the trust file's order.
 pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.

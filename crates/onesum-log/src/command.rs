@@ -4,7 +4,7 @@ use std::slice;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    ChainError, Descriptor, Digest, Hashable, Link, LinkKind, LinkProposal, Outcome, PolicyError,
+    ChainError, Descriptor, Digest, Hashable, LinkKind, LinkProposal, Outcome, PolicyError,
     Release, RequiredSigners, Roster, RosterError, RoundNumber, Signed, SignedPolicy, TaskId,
     TaskRequest, Version, Vote, VoteError,
 };
@@ -253,7 +253,7 @@ impl VerifiedState {
             ballot_keys,
         )?;
         let boundaries = state.list_boundaries(state.recovery_count);
-        let link = Link::new(proposal, next.log_index, &next.ballot_keys, boundaries);
+        let link = next.build_link(proposal, boundaries);
         (next.link_digest, next.roster) = (link.digest(), roster.clone());
         next.epoch = next.epoch.saturating_add(1);
         Ok(NewStatement::Link {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, ChainError, Genesis, GenesisTask, Hashable, Link, LinkChain, LinkKind,
-    LinkProposal, MAX_TASK_COUNT, MigrationRequired, Outcome, Roster, RosterError, RoundNumber,
-    TaskId, Trust, TrustAnchor, Vote,
+    Certificate, ChainError, Genesis, GenesisTask, Hashable, LinkChain, LinkKind, LinkProposal,
+    MAX_TASK_COUNT, MigrationRequired, Outcome, Roster, RosterError, RoundNumber, TaskId, Trust,
+    TrustAnchor, Vote,
 };
 
 use crate::offer::apply_offers;
@@ -56,6 +56,15 @@ impl RecoveryBase {
             genesis: Genesis::continue_task(&trust.task, statement, first_round),
             last_outcome: last_outcome.map(Box::new),
         })
+    }
+
+    /// Makes `key` the first delegate, if this is a genesis.
+    #[must_use]
+    pub fn with_delegate(mut self, key: onesum_protocol::PublicKey) -> Self {
+        if let Self::Genesis { genesis, .. } = &mut self {
+            genesis.delegate_key = Some(key);
+        }
+        self
     }
 
     /// Returns what the owners sign and the hosts permit. An attempt that any replica has signed
@@ -112,7 +121,7 @@ impl RecoveryRequest {
             RecoveryBase::Genesis {
                 roster, genesis, ..
             } => {
-                let state = build_initial_state(roster, &genesis.tasks)?;
+                let state = build_initial_state(roster, genesis)?;
                 (state, LinkChain::new(anchor.clone()), BTreeMap::new())
             }
             RecoveryBase::State { certified, .. } => {
@@ -153,7 +162,7 @@ impl RecoveryRequest {
             (task.next_round, task.descriptors, task.release) =
                 (boundary.first_round, Vec::new(), None);
         }
-        let link = Link::new(proposal, state.log_index, &state.ballot_keys, boundaries);
+        let link = state.build_link(proposal, boundaries);
         chain.check_boundaries(&link)?;
         (state.link_digest, state.recovery_count) = (link.digest(), self.recovery_count);
         state.describe_rounds(state.link_digest);
@@ -171,10 +180,8 @@ impl RecoveryRequest {
 }
 
 /// Builds a state that has its roster and tasks, but no link, members or descriptors.
-fn build_initial_state(
-    roster: &Roster,
-    genesis_tasks: &[GenesisTask],
-) -> Result<LogState, RecoveryError> {
+fn build_initial_state(roster: &Roster, genesis: &Genesis) -> Result<LogState, RecoveryError> {
+    let genesis_tasks = &genesis.tasks;
     roster.validate()?;
     if genesis_tasks.len() > MAX_TASK_COUNT {
         return Err(RecoveryError::TooManyTasks);
@@ -202,6 +209,10 @@ fn build_initial_state(
         ballot_keys: Vec::new(),
         created_task_count: genesis_tasks.len() as u64,
         tasks: tasks.collect(),
+        deleted_tasks: Vec::new(),
+        first_delegate: genesis
+            .delegate_key
+            .map(onesum_protocol::Delegate::without_limits),
     })
 }
 

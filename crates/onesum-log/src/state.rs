@@ -5,8 +5,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Boundary, DESCRIPTOR_LOOKAHEAD, Delegate, Descriptor, Digest, Hashable, PublicKey, Release,
-    ReplicaSet, Roster, RoundNumber, SignedPolicy, TaskId, get_round_range,
+    Boundary, DESCRIPTOR_LOOKAHEAD, Delegate, Descriptor, Digest, Hashable, Link, LinkProposal,
+    PublicKey, Release, ReplicaSet, Roster, RoundNumber, SignedPolicy, TaskId, get_round_range,
 };
 
 use crate::TaskPlan;
@@ -33,6 +33,10 @@ pub struct LogState {
     pub created_task_count: u64,
     /// The tasks.
     pub tasks: BTreeMap<TaskId, TaskState>,
+    /// The next link's `deleted_tasks`.
+    pub deleted_tasks: Vec<(TaskId, RoundNumber)>,
+    /// The delegate of the genesis. It counts until the first policy.
+    pub first_delegate: Option<Delegate>,
 }
 
 /// Bounds the list, since each byte of its encoding can take 33 bytes of a replica's memory.
@@ -58,9 +62,11 @@ impl LogState {
         self.ballot_keys.get(usize::from(replica_index)) == Some(&Some(ballot_key))
     }
 
-    /// Lists the delegates of the policy.
+    /// Lists the delegates of the policy, or else of the genesis.
     pub fn list_delegates(&self) -> &[Delegate] {
-        (self.policy.as_ref()).map_or(&[], |signed| &signed.policy.delegates)
+        (self.policy.as_ref()).map_or(self.first_delegate.as_slice(), |signed| {
+            &signed.policy.delegates
+        })
     }
 
     /// Whether this state comes after `other`, if both are of one deployment.
@@ -84,6 +90,14 @@ impl LogState {
                 last_outcome_digest: task.last_outcome_digest,
             })
             .collect()
+    }
+
+    /// Builds the link under which this is the first state, and moves `deleted_tasks` into it.
+    pub(crate) fn build_link(&mut self, proposal: LinkProposal, boundaries: Vec<Boundary>) -> Link {
+        Link {
+            deleted_tasks: std::mem::take(&mut self.deleted_tasks),
+            ..Link::new(proposal, self.log_index, &self.ballot_keys, boundaries)
+        }
     }
 
     /// Describes each task's missing rounds, with selection seeds that derive from `entropy`.

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Delegate, Digest, FIRST_TASK_NAME, MAX_TASK_COUNT, RoundNumber, RoundSettings, Signed,
-    TaskDefinition, TaskId, TaskRequest, TaskSpec, Vote, get_round_range,
+    Delegate, Digest, FIRST_TASK_NAME, MAX_DELETED_TASK_COUNT, MAX_TASK_COUNT, RoundNumber,
+    RoundSettings, Signed, TaskDefinition, TaskId, TaskRequest, TaskSpec, Vote, get_round_range,
 };
 
 use crate::{CommandError, LogState, SeedShare, TaskState, VerifiedState};
@@ -153,6 +153,9 @@ impl LogState {
         if self.tasks.len() >= MAX_TASK_COUNT {
             return Err(TaskChangeError::TooManyTasks);
         }
+        if self.tasks.len() + self.deleted_tasks.len() >= MAX_DELETED_TASK_COUNT {
+            return Err(TaskChangeError::TooManyDeletedTasks);
+        }
         let definition = TaskDefinition {
             first_spec_digest: spec_digest,
             created_task_count: self.created_task_count,
@@ -209,7 +212,10 @@ impl LogState {
         match (task.has_ended(), task.plan) {
             (false, _) => Err(TaskChangeError::NotEnded.into()),
             (true, None) => Err(TaskChangeError::NotCreated.into()),
-            (true, Some(_)) => Ok(()),
+            (true, Some(_)) => {
+                self.deleted_tasks.push((task_id, task.next_round));
+                Ok(())
+            }
         }
     }
 
@@ -266,6 +272,10 @@ pub enum TaskChangeError {
     OtherName,
     #[error("the deployment has {MAX_TASK_COUNT} tasks, which is the limit; retire one first")]
     TooManyTasks,
+    #[error(
+        "the deployment has had {MAX_DELETED_TASK_COUNT} tasks since its last link, which is the limit; any roster change, such as `onesum rotate-owner-keys`, resets the count"
+    )]
+    TooManyDeletedTasks,
     #[error("the log has no task with this task_id")]
     UnknownTask,
     #[error("the spec of the task `{FIRST_TASK_NAME}` is in the trust file; create another task")]

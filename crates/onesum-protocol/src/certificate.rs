@@ -197,11 +197,15 @@ impl Task {
             .filter(|next| next.link.proposal.kind == LinkKind::RosterChange)
             .and_then(|next| get_first_round(&next.link))
             .map(|round| round.advance_by(if ends_round { 0 } else { DESCRIPTOR_LOOKAHEAD }));
-        let is_deleted = (links[..link_index]
-            .iter()
-            .map(|signed| get_first_round(&signed.link)))
-        .skip_while(Option::is_none)
-        .any(|first_round| first_round.is_none());
+        let has_ended = (links.get(link_index + 1).into_iter())
+            .flat_map(|next| &next.link.deleted_tasks)
+            .any(|&(task_id, end_round)| task_id == self.id() && round >= end_round);
+        let is_deleted = has_ended
+            || (links[..link_index]
+                .iter()
+                .map(|signed| get_first_round(&signed.link)))
+            .skip_while(Option::is_none)
+            .any(|first_round| first_round.is_none());
         !is_deleted
             && get_first_round(link).is_some_and(|first_round| first_round <= round)
             && end_round.is_none_or(|end_round| round < end_round)

@@ -10,6 +10,9 @@ use crate::{Digest, Hashable, Outcome, PublicKey, Roster, RoundNumber, Task, Tas
 /// The limit on the number of tasks.
 pub const MAX_TASK_COUNT: usize = 64;
 
+/// The limit on a link's `deleted_tasks`.
+pub const MAX_DELETED_TASK_COUNT: usize = 1_024;
+
 /// The number of round numbers that belong to each `recovery_count`.
 pub const ROUNDS_PER_RECOVERY: u64 = 1_000_000_000;
 
@@ -45,6 +48,8 @@ pub struct Genesis {
     pub earlier_epochs: Vec<SignedEpoch>,
     /// The first tasks. The first has the deployment's id.
     pub tasks: Vec<GenesisTask>,
+    /// A delegate without limits, until the first policy. A policy can only follow the genesis.
+    pub delegate_key: Option<PublicKey>,
 }
 
 impl Genesis {
@@ -70,6 +75,7 @@ impl Genesis {
         Self {
             earlier_epochs: task.to_chain().legacy_epochs().to_vec(),
             tasks: vec![first_task],
+            delegate_key: None,
         }
     }
 }
@@ -155,6 +161,8 @@ pub struct Link {
     pub members_digest: Digest,
     /// Each task's boundary, by strictly ascending task id.
     pub boundaries: Vec<Boundary>,
+    /// Each task that was deleted under the previous link, with the round after its last.
+    pub deleted_tasks: Vec<(TaskId, RoundNumber)>,
 }
 
 impl Hashable for Link {
@@ -174,6 +182,7 @@ impl Link {
             log_index,
             members_digest: Digest::hash_in_context("onesum v3 members", &ballot_keys),
             boundaries,
+            deleted_tasks: Vec::new(),
         }
     }
 
@@ -197,6 +206,7 @@ impl Link {
                 }
         };
         self.boundaries.len() <= MAX_TASK_COUNT
+            && self.deleted_tasks.len() <= MAX_DELETED_TASK_COUNT
             && (self.boundaries).is_sorted_by(|left, right| left.task_id < right.task_id)
             && self.boundaries.iter().all(is_valid)
     }

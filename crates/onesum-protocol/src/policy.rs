@@ -111,7 +111,7 @@ impl Trust {
     }
 
     /// Returns the next version of the policy under the last link, without a change. The first version has
-    /// the trust file's receipt keys.
+    /// the trust file's receipt keys and the delegate of the genesis.
     pub fn draft_policy(&self) -> Policy {
         let link_digest = self.task.link_digest().unwrap_or_default();
         let version = self.policy_version().saturating_add(1);
@@ -131,7 +131,12 @@ impl Trust {
                     .map(ReceiptKey::from)
                     .collect(),
                 revoked_certificates: Vec::new(),
-                delegates: Vec::new(),
+                delegates: match self.task.links().first().map(|one| &one.link.proposal.kind) {
+                    Some(crate::LinkKind::Genesis(genesis)) => {
+                        Vec::from_iter(genesis.delegate_key.map(Delegate::without_limits))
+                    }
+                    _ => Vec::new(),
+                },
             },
         }
     }

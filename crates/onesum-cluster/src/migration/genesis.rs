@@ -109,6 +109,8 @@ impl Deployment {
             let index = (trust.owner_keys.iter()).position(|owner| *owner == key.public_key());
             (index.expect("the key is an owner's") as u8, key)
         });
+        let delegate_path = self.authority_directory.join(layout::DELEGATE_KEY_FILE);
+        let base = base.with_delegate(files::read_or_generate_key(&delegate_path)?.public_key());
         let request = LinkRequest::sign_recovery(base, 0, owners);
         writes.replace_file(&self.get_genesis_path(), request.to_bytes(), Mode::Public)?;
         Ok(request)

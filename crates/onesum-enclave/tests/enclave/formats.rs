@@ -360,8 +360,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 8: eeb484eb",
-            "enclave reply 8: 1bb5c26a",
+            "enclave call 8: 3e89128d",
+            "enclave reply 8: d47875eb",
             "host frame 4: 7f39ae47",
             "enclave frame 3: de2b4047"
         ]

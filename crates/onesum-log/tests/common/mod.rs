@@ -133,6 +133,7 @@ pub fn build_custom_genesis(
         genesis: Genesis {
             earlier_epochs: Vec::new(),
             tasks: spec_digests.into_iter().map(start_task).collect(),
+            delegate_key: None,
         },
         last_outcome: None,
     }

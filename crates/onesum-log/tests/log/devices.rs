@@ -252,6 +252,29 @@ fn no_roster_before_the_creation_or_after_the_deletion_of_a_task_certifies_its_r
 }
 
 #[test]
+fn the_roster_that_deleted_a_task_cannot_add_rounds_after_the_next_link() {
+    let add_links: [fn(&mut History); 2] = [
+        |history| history.change_roster(&[0, 1, 0, 0]),
+        |history| history.recover_log(1),
+    ];
+    for add_link in add_links {
+        let mut history = History::start();
+        let definition = history.create_task();
+        let (task_id, version) = (definition.compute_id(), 1);
+        history.decide_command(build_task_change(TaskRequest::Retire { task_id, version }));
+        let outcomes = Vec::from_iter((0..8).map(|_| history.abort_created_round(task_id)));
+        history.decide_command(Command::DeleteTask(task_id));
+        add_link(&mut history);
+        assert_eq!(history.state.state().deleted_tasks, []);
+
+        let task = history.derive_task(&definition);
+        assert!(outcomes.iter().all(|one| one.verify(&task).is_ok()));
+        let forged = move_outcome(&outcomes[0], 9, &history.links()[0].link, &[0, 0, 0]);
+        assert_eq!(forged.verify(&task), Err(CertificateError::WrongLink));
+    }
+}
+
+#[test]
 fn a_server_cannot_alter_the_definition_of_a_created_task() {
     let mut history = History::start();
     let definition = history.create_task();

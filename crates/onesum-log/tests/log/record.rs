@@ -63,7 +63,7 @@ fn a_new_key_is_stored_before_the_first_response() {
 }
 
 #[test]
-fn a_foreign_newer_or_truncated_record_is_refused() {
+fn a_foreign_older_or_truncated_record_is_refused() {
     let (mut cluster, _) = Cluster::start(4);
     let other_disk = cluster.get_process(1).disk.clone();
     let Process {
@@ -77,10 +77,10 @@ fn a_foreign_newer_or_truncated_record_is_refused() {
             Some(RecordError::Malformed(_))
         ));
     }
-    disk[4] = 2;
+    disk[4] = 1;
     let error = DecodeError::UnsupportedVersion {
         name: "log record",
-        version: 2,
+        version: 1,
     };
     assert_eq!(restore(&disk), Some(error.into()));
 }
@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "eb19bb77a0904785539891542c9958be91be24f787ade6ea97b53d62caf20c4d"
+        "09707e36cd56a778744b669bd1cf34b16821d4a621faab6c18e3503f02830fbc"
     );
 }
 

@@ -267,6 +267,7 @@ fn chain() {
             first_round,
             last_outcome_digest,
         }],
+        delegate_key: Some(PublicKey([0x88; 32])),
     };
     let recovery = LinkKind::Recovery {
         base_digest: Digest([0x86; 32]),
@@ -276,8 +277,8 @@ fn chain() {
     for (kind, kind_size, kind_layout) in [
         (
             LinkKind::Genesis(genesis),
-            89,
-            "00 00000000 01000000 12*32 0200000000000000 0300000000000000 20*32",
+            122,
+            "00 00000000 01000000 12*32 0200000000000000 0300000000000000 20*32 01 88*32",
         ),
         (LinkKind::RosterChange, 1, "01"),
         (recovery, 70, "02 86*32 01000000 03 87*32"),
@@ -311,6 +312,7 @@ fn chain() {
                 gap_start,
                 last_outcome_digest,
             }],
+            deleted_tasks: vec![(TaskId(Digest([0x13; 32])), RoundNumber(9))],
         };
         let signed = SignedLink {
             link,
@@ -333,13 +335,14 @@ fn chain() {
             log_index        0201000000000000
             members_digest   85*32
             boundaries       01000000 11*32 0300000000000000 0200000000000000 20*32
+            deleted_tasks    01000000 13*32 0900000000000000
             owner_votes      01000000 01 31*64
             replica_votes    01000000 02 32*64"
         );
         assert_document(
             &EpochChain::from_links(vec![signed]),
             b"1SEC\x02",
-            816 + kind_size,
+            860 + kind_size,
             &layout,
         );
     }
