@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-docs lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -112,7 +112,7 @@ bench-mobile:
 	cargo bench --locked --package onesum-mobile --bench overhead
 
 # Checks formatting, lints, documentation links and Python types.
-lint: $(LINT_ENVIRONMENT)/installed fuzz/Cargo.lock lint-python
+lint: $(LINT_ENVIRONMENT)/installed fuzz/Cargo.lock lint-python lint-docs
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
 	cargo fmt --manifest-path $(PEERS_MANIFEST) --check
@@ -123,6 +123,10 @@ lint: $(LINT_ENVIRONMENT)/installed fuzz/Cargo.lock lint-python
 	$(LINT_ENVIRONMENT)/bin/ruff check .
 	$(LINT_ENVIRONMENT)/bin/ruff format --check .
 	$(LINT_ENVIRONMENT)/bin/mypy --ignore-missing-imports --disallow-untyped-defs $(PYTHON_SOURCES)
+
+lint-docs:
+	python3 scripts/check_links.py
+	python3 scripts/generate_journal_index.py --check
 
 lint-python: $(PYTHON_ENVIRONMENT)/installed
 	MYPYPATH=bindings/python/python $(PYTHON_ENVIRONMENT)/bin/mypy --config-file bindings/python/pyproject.toml bindings/python examples/next-word

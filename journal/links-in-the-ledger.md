@@ -30,7 +30,7 @@ ran without an announcement that verified. The ledger's chain is now a witness a
 
 ## The second confirmation of watermarks
 
-[An earlier fix](bug-two-empty-replicas-hide-restore.md) asked each replica again after a quorum had acknowledged a watermark, since a replica could lose its state in between.
+[An earlier fix](bugs/two-empty-replicas-hide-restore.md) asked each replica again after a quorum had acknowledged a watermark, since a replica could lose its state in between.
 Such a replica now joins in a later log epoch, and catches up only from peers that have entered that log epoch, and so acknowledge nothing in the earlier one.
 
 | Option | Round trips before a receipt | Code |

@@ -28,7 +28,7 @@ Interpreting replies and checking files is shared.
   `network` feature. The stripped x86-64 library is 2.4 MB.
 - The Arm tests first ran every crypto test. Three that decode at `max_clients` or at every width each took over a minute under
   qemu, and the run was stopped after 9 minutes. They are skipped there; the vectors and the reference tests cover the same kernels.
-- No Swift compiler was available in Debian 12 or conda-forge. A check with tree-sitter [missed a type error](bug-swift-does-not-compile.md).
+- No Swift compiler was available in Debian 12 or conda-forge. A check with tree-sitter [missed a type error](bugs/swift-does-not-compile.md).
 
 ## Overhead against the Rust client
 

@@ -9,7 +9,7 @@ After a recovery that loses commands, two counts are of different commands.
 ## Design
 
 - **Order.** Each device's record holds the version of its latest decision: the epoch, and a sequence number. A merge keeps the larger, or the revocation
-  if [epoch and sequence disagree](bug-forked-epoch-undoes-revocation.md). It is commutative and can be repeated. `backup` merges too, and fails if that would change a device.
+  if [epoch and sequence disagree](bugs/forked-epoch-undoes-revocation.md). It is commutative and can be repeated. `backup` merges too, and fails if that would change a device.
 - **Completeness.** The lineage, and so the mark, holds the last sequence number of *each* epoch. Within an epoch a command is confirmed only on a ledger that has
   all earlier ones, so one number describes a prefix. No epoch's number stands for another's.
 - **The sequence** is one more than any that the ledger knows, and at least the Unix time in microseconds. The clock decides only where nothing else can:

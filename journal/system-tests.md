@@ -12,7 +12,7 @@ removed the commands and keys that they used. Most checked an exit code, or that
 **What the port found.** Each of these was a regression of the cluster map, and is fixed.
 
 - `recover` of a restore test relabelled the live stores through bind mounts, and as root it could start no replica under deploy/systemd. See [the command](recovery-command.md).
-- [A lower retention could not free a full disk](bug-full-disk-blocks-lower-retention.md).
+- [A lower retention could not free a full disk](bugs/full-disk-blocks-lower-retention.md).
 - After the loss of the replicas' states in a recovered epoch, `/readyz` advised `onesum permit`, which could give that epoch a second ratchet. It now names `onesum recover`.
 
 Earlier entries name the scripts. Their scenarios are now in these modules of `tests/system`:

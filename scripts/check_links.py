@@ -26,7 +26,10 @@ def read_prose(name: str) -> str:
 @cache
 def list_anchors(name: str) -> set[str]:
     headings = HEADING.findall(read_prose(name))
-    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    return {
+        re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-")
+        for heading in headings
+    }
 
 
 def list_targets(name: str) -> Iterator[tuple[str, str]]:
@@ -49,7 +52,9 @@ def has_target(path: str, anchor: str) -> bool:
 
 
 def main() -> int:
-    names = subprocess.check_output(["git", "ls-files"], cwd=ROOT, text=True).splitlines()
+    names = subprocess.check_output(
+        ["git", "ls-files"], cwd=ROOT, text=True
+    ).splitlines()
     broken_links = [
         f"{name}: nothing is at {path}{'#' if anchor else ''}{anchor}"
         for name in names

@@ -20,7 +20,9 @@ def build_index(directory: Path) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--check", action="store_true", help="fail if an index is out of date")
+    parser.add_argument(
+        "--check", action="store_true", help="fail if an index is out of date"
+    )
     is_check = parser.parse_args().check
     for directory in [JOURNAL, JOURNAL / "bugs"]:
         path, index = directory / "README.md", build_index(directory)

@@ -1,11 +1,0 @@
-# A store that once had a second name is refused after the replacement of its disk (open)
-
-**Found by.** A model-run test of [the fix for moved stores](bug-moved-store-and-original-are-both-ready.md), which caused it.
-
-**How it shows.** A directory is renamed and renamed back, or one aggregator reaches a store through a proxy for a while. After the store is emptied, it stays unused, and `repair` calls it unreachable. No data is lost, and `restore --take-over-stores` ends it.
-
-**Cause.** An empty store is bound again only at its latest location, and a return to a recorded location does not make that the latest.
-
-**Not tried.** Binding an empty store at any recorded location, which would let an emptied original displace its copy.
-
-**Test.** `reproductions/recovery/store-moved-back-cannot-be-replaced.py`, an expected failure.

@@ -1,0 +1,427 @@
+# Bugs
+
+Each file has one bug: how it was found, its cause, and its fix. The open ones are the README's [known issues](../../README.md#known-issues).
+
+<!-- scripts/generate_journal_index.py writes the rest of this page. -->
+
+- [abandon-replaces-migrated-task](abandon-replaces-migrated-task.md): Abandoning the rounds of a restored ledger replaced the task
+- [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
+- [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
+- [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
+- [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
+- [added-aggregator-extends-round](added-aggregator-extends-round.md): An added aggregator doubled an underfilled round
+- [added-aggregator-ignores-s3](added-aggregator-ignores-s3.md): An added aggregator signed receipts on other stores
+- [aggregator-with-credential-adds-offset](aggregator-with-credential-adds-offset.md): A hostile aggregator with one credential adds an offset that verifies (open)
+- [announced-deadline-is-early](announced-deadline-is-early.md): `remaining_ms` stayed half a second short, and uploads started after it
+- [announced-deadline-moves-earlier](announced-deadline-moves-earlier.md): A round closed before an announced deadline
+- [app-upgrade-loses-padded-upload](app-upgrade-loses-padded-upload.md): An upgraded app could not read its stored upload
+- [archive-enlargement-stops-aggregators](archive-enlargement-stops-aggregators.md): The advice of `repair` stopped every aggregator
+- [audit-believes-expiry](audit-believes-expiry.md): One unsigned `result_expired` made `audit` skip a round
+- [audit-skips-published-epoch](audit-skips-published-epoch.md): `audit` counted a published epoch as aborted
+- [backup-after-recovery-expires-results](backup-after-recovery-expires-results.md): A backup between `recover` and the start expired retained results
+- [backup-before-budget-spends-without-limit](backup-before-budget-spends-without-limit.md): A backup from before the budget spent without limit
+- [backup-keeps-stale-store-changes](backup-keeps-stale-store-changes.md): A backup's stale store changes stopped a healthy task
+- [backup-merges-forked-retention](backup-merges-forked-retention.md): `backup` kept the retention boundary of a forked epoch
+- [backup-numbers-directories-by-index](backup-numbers-directories-by-index.md): `restore` refused its own backup after the list of directories was edited
+- [backup-of-lost-ledger-hides-certificates](backup-of-lost-ledger-hides-certificates.md): A backup of a lost ledger hid backed-up certificates
+- [backup-overwrites-lost-revocations](backup-overwrites-lost-revocations.md): `backup` dropped a revocation once the counts were equal
+- [backup-overwrites-migrated-revocations](backup-overwrites-migrated-revocations.md): The first backup after a migration dropped revocations
+- [backup-reports-expired-rounds-as-lost](backup-reports-expired-rounds-as-lost.md): After `migrate`, `backup` reported expired rounds as lost
+- [backup-reports-expiring-round-as-lost](backup-reports-expiring-round-as-lost.md): `backup` reported a round that expired during its copy as lost
+- [big-endian-bfloat16-is-misread](big-endian-bfloat16-is-misread.md): Python misread a big-endian bfloat16 array
+- [budget-option-resets-dishonest-share](budget-option-resets-dishonest-share.md): `--privacy-budget` weakened the stored budget
+- [budget-refuses-last-round](budget-refuses-last-round.md): A budget for N rounds admitted N - 1
+- [bulk-revoke-stops-intake](bulk-revoke-stops-intake.md): A long `revoke` stopped all intake
+- [bundle-path-deletes-directory](bundle-path-deletes-directory.md): A path through a missing directory deleted other files
+- [bundle-replacement](bundle-replacement.md): `result` could delete the old bundle or the working directory
+- [busy-cache-serves-stale-check-in](busy-cache-serves-stale-check-in.md): A newly started cache still served a stale check-in
+- [cache-blocks-fallback](cache-blocks-fallback.md): An unready origin behind a cache stopped check-ins and results
+- [cache-fallback-misses-round](cache-fallback-misses-round.md): With a cache's origin down, devices missed short rounds
+- [cache-serves-stale-check-in](cache-serves-stale-check-in.md): With a silent origin, the sample cache offered a round that had ended
+- [cache-serves-stale-pending](cache-serves-stale-pending.md): The sample cache called an outcome pending for a minute
+- [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
+- [check-in-overwrites-device-file](check-in-overwrites-device-file.md): `check-in --model` replaced the device file
+- [check-in-wait-ends-after-short-outage](check-in-wait-ends-after-short-outage.md): `check-in --wait --model` failed in a short outage at the download
+- [clipping-erases-update](clipping-erases-update.md): Clipping turned a very large update into zeros
+- [close-before-ratchet](close-before-ratchet.md): Eight early closes stopped a task for good
+- [colluding-members-reveal-update](colluding-members-reveal-update.md): Colluding members, or a model of its own, reveal a device's update (open)
+- [commands-ignore-directory-token](commands-ignore-directory-token.md): `backup` and `remove-store` trusted a missing mount
+- [commands-succeed-on-etcd-copy](commands-succeed-on-etcd-copy.md): `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (open)
+- [commands-succeed-on-unadopted-ledger](commands-succeed-on-unadopted-ledger.md): `close`, `abort` and `repair` succeeded on a ledger that was not the task's
+- [commands-succeed-without-replicas](commands-succeed-without-replicas.md): `close`, `abort` and `repair` succeed on an unadopted ledger while no replica answers (open)
+- [concurrent-backup-drops-revocation](concurrent-backup-drops-revocation.md): The slower of two backups removed the other's revocation
+- [confinement-permits-metadata-changes](confinement-permits-metadata-changes.md): A confined node could change the metadata of files that it may only read
+- [confirm-ignores-ledger-version](confirm-ignores-ledger-version.md): `onesum confirm` ran on an unmigrated deployment
+- [confirmation-ignores-receipt](confirmation-ignores-receipt.md): Devices with lost receipts confirmed a reverted disk
+- [copied-etcd-aborts-live-round](copied-etcd-aborts-live-round.md): An aggregator on a file copy of etcd aborted the live round
+- [copied-store-displaces-original](copied-store-displaces-original.md): A copy of a store's files displaced the original
+- [copy-after-recovery](copy-after-recovery.md): A copy from just after a recovery published rounds again
+- [copy-displaces-added-store](copy-displaces-added-store.md): A copy displaced an added store
+- [current-client-fails-on-earlier-aggregator](current-client-fails-on-earlier-aggregator.md): A client could not upload to an earlier aggregator of the same release
+- [cut-leader-blocks-repair](cut-leader-blocks-repair.md): Nobody repaired a store that only the leader could not reach
+- [dead-nameserver-fails-commands](dead-nameserver-fails-commands.md): A silent first nameserver still failed the operator's commands
+- [dead-nameserver-stops-service](dead-nameserver-stops-service.md): One silent nameserver stopped the service
+- [default-task-wraps-sum](default-task-wraps-sum.md): Accepted uploads wrapped the default task's sum
+- [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
+- [different-tensors-count-as-repeated](different-tensors-count-as-repeated.md): Two tensors that swapped their values counted as one update
+- [documents-disagree](documents-disagree.md): The documents contradicted each other and the code
+- [down-store-stalls-trainer-after-recovery](down-store-stalls-trainer-after-recovery.md): After a recovery with one store down, the trainer never started the new epoch
+- [drain-restarts-slow-upload](drain-restarts-slow-upload.md): A drain closed the listener at once
+- [draining-node-attracts-nginx-requests](draining-node-attracts-nginx-requests.md): Behind nginx, the drain of one aggregator stopped every device
+- [drill-adopts-during-outage](drill-adopts-during-outage.md): A drill on the live replicas takes over during an outage (open)
+- [drill-deletes-live-checkpoints](drill-deletes-live-checkpoints.md): A restore drill deleted the live task's checkpoints
+- [drill-ledger-erases-live-ratchet](drill-ledger-erases-live-ratchet.md): An aggregator on a drill's ledger erased the live ratchet
+- [drill-on-mounted-directories](drill-on-mounted-directories.md): A drill with the live directories mounted deleted their checkpoints
+- [drill-reaches-added-store](drill-reaches-added-store.md): A backup gave a drill the live task's added stores
+- [drill-still-erases-live-ratchet](drill-still-erases-live-ratchet.md): A recovered file copy of etcd erased the live ratchet
+- [drill-store-halts-live-task](drill-store-halts-live-task.md): One aggregator with a drill's store URL halted the live task
+- [drill-supersedes-starting-aggregators](drill-supersedes-starting-aggregators.md): A drill took the task from aggregators that were still starting
+- [drill-takes-over-task](drill-takes-over-task.md): A restore drill stopped the live task
+- [earlier-backup-hides-lost-revocation](earlier-backup-hides-lost-revocation.md): A backup from before a recovery hid the loss of a later revocation
+- [earlier-build-runs-after-migrate](earlier-build-runs-after-migrate.md): Aggregators of commit 650c5a4 ran on a migrated ledger
+- [earlier-epoch-snapshot-outranks-marks](earlier-epoch-snapshot-outranks-marks.md): A snapshot from before a recovery superseded the marks
+- [earlier-schema-is-refused](earlier-schema-is-refused.md): A schema of the first build of 0.3.0 no longer opened
+- [early-close-strands-devices](early-close-strands-devices.md): An early close stranded the devices of later rounds
+- [edited-directories-never-start](edited-directories-never-start.md): With directory stores, a list without the removed one never started
+- [edited-list-drops-live-store](edited-list-drops-live-store.md): An empty store in an edited list got a removed id
+- [eight-closed-rounds-block-confirmation](eight-closed-rounds-block-confirmation.md): After eight closed rounds, no device could confirm a reboot
+- [emptied-stores-are-renumbered](emptied-stores-are-renumbered.md): Emptied stores in an edited list were renumbered
+- [empty-replica-on-same-host](empty-replica-on-same-host.md): A replica that lost its disk on its own host needed all three peers
+- [empty-revoke-blocks-restore](empty-revoke-blocks-restore.md): A `revoke` without ids counted as a lost command
+- [empty-store-displaces-archive](empty-store-displaces-archive.md): An empty store became the archive, and every result was called lost
+- [enlarged-archive-blocks-restore](enlarged-archive-blocks-restore.md): An enlarged archive blocked the restore
+- [error-without-problem-document](error-without-problem-document.md): Four replies broke the HTTP API's rules
+- [etcd-certificate-has-every-role](etcd-certificate-has-every-role.md): An etcd member's certificate opened replicas and stores
+- [etcd-copy-from-before-upgrade-aborts-round](etcd-copy-from-before-upgrade-aborts-round.md): A file copy of etcd from before the upgrade aborted the live round
+- [etcd-member-missed-restore](etcd-member-missed-restore.md): An etcd member that missed a restore served its old data
+- [etcd-rejects-secondary-addresses](etcd-rejects-secondary-addresses.md): Hosts with a secondary address never started
+- [expired-round-hides-saved-update](expired-round-hides-saved-update.md): A saved update got the verdict of an unsaved one after its round expired
+- [failed-backup-hides-missing-rounds](failed-backup-hides-missing-rounds.md): After a failed backup, `restore` reported rounds that the backup did not hold
+- [failed-disk-keeps-checkpoint-listed](failed-disk-keeps-checkpoint-listed.md): A checkpoint on a failed disk counted as a copy
+- [failed-store-directory-blocks-start](failed-store-directory-blocks-start.md): No aggregator started while one store's mount had failed
+- [failed-take-over-removes-live-store](failed-take-over-removes-live-store.md): A failed take-over removed the live store for good
+- [failed-take-over-still-stops-intake](failed-take-over-still-stops-intake.md): A failed take-over still took the aggregators off their stores
+- [failed-take-over-stops-intake](failed-take-over-stops-intake.md): A failed take-over made every aggregator unready
+- [first-round-migration-orphans-backup](first-round-migration-orphans-backup.md): A backup of 0.1.0 was refused after a migration in round 1
+- [flower-example-count-metric-drops-update](flower-example-count-metric-drops-update.md): A metric named `num_examples` failed every Flower node
+- [flower-exit-reveals-failure](flower-exit-reveals-failure.md): `sys.exit` in training kept a node out of a round with noise
+- [flower-failures-outvote-mean](flower-failures-outvote-mean.md): Two failed nodes outvoted 1,000 members
+- [flower-float16-mean-becomes-nan](flower-float16-mean-becomes-nan.md): A float16 model became NaN under Flower
+- [flower-frozen-list-corrupts-model](flower-frozen-list-corrupts-model.md): With a `clip_norm`, a Flower list with a frozen tensor got a wrong mean
+- [flower-frozen-list-stops-counter](flower-frozen-list-stops-counter.md): In a list with a frozen tensor, a counter got the optimizer's step
+- [flower-frozen-tensor-ends-run](flower-frozen-tensor-ends-run.md): A frozen tensor ended a Flower run after its first published round
+- [flower-guard-misses-holders](flower-guard-misses-holders.md): The Flower guard missed two kinds of holder
+- [flower-momentum-ends-run-after-abort](flower-momentum-ends-run-after-abort.md): An aborted first round ended a run with the legacy `FedAvgM`
+- [flower-one-renamed-tensor-moves-last](flower-one-renamed-tensor-moves-last.md): One renamed tensor moved to the end of the mean
+- [flower-outage-ends-run](flower-outage-ends-run.md): An outage ended a Flower run, and lost its model
+- [flower-panic-reveals-failure](flower-panic-reveals-failure.md): A native panic kept a node out of a round with noise
+- [flower-record-names-reach-server](flower-record-names-reach-server.md): The names of private Flower records reached the server
+- [flower-renamed-reply-is-reordered](flower-renamed-reply-is-reordered.md): A mean of lists came in the order 0, 1, 10, 11, 2
+- [flower-renamed-reply-scales-model](flower-renamed-reply-scales-model.md): A renamed tensor made `clip_norm` scale the whole model
+- [flower-repeated-message-reveals-failure](flower-repeated-message-reveals-failure.md): With noise, a repeated train message revealed whether a node's training failed
+- [flower-retry-skips-unassigned-round](flower-retry-skips-unassigned-round.md): A Flower run that retried after an outage hung
+- [flower-sample-waits-for-dead-node](flower-sample-waits-for-dead-node.md): One dead node held the documented Flower run
+- [flower-tensor-order](flower-tensor-order.md): The Flower strategy reordered tensors
+- [flower-threaded-mod-skips-guard](flower-threaded-mod-skips-guard.md): A mod with a thread disabled the check that `OnesumMod` is first
+- [flower-threshold-ignores-stragglers](flower-threshold-ignores-stragglers.md): The threshold of `FaultTolerantFedAvg` ignored nodes that missed the deadline
+- [flower-trailing-frozen-tensor-is-refused](flower-trailing-frozen-tensor-is-refused.md): With a `clip_norm`, a Flower list `[trained, frozen]` of equal shapes was refused
+- [flower-wrapped-momentum-ends-run](flower-wrapped-momentum-ends-run.md): An aborted first round ended a run whose strategy wraps the legacy `FedAvgM`
+- [follower-ends-at-failed-download](follower-ends-at-failed-download.md): A waiting Python follower could end silently
+- [forced-recovery-erases-last-certificate](forced-recovery-erases-last-certificate.md): A recovery erased the only copy of the last certificate
+- [fork-during-first-submit-hangs](fork-during-first-submit-hangs.md): A child that was forked during the first `submit` hung
+- [fork-during-name-lookup](fork-during-name-lookup.md): A child that was forked during a name lookup reached no aggregator
+- [fork-holds-device-lock](fork-holds-device-lock.md): A forked worker kept a device's lock
+- [fork-local-cluster-hangs](fork-local-cluster-hangs.md): `LocalCluster` hung in a forked child
+- [fork-two-rounds-ahead-replaces-witness](fork-two-rounds-ahead-replaces-witness.md): A fork that was two outcomes ahead replaced the witness
+- [forked-epoch-undoes-revocation](forked-epoch-undoes-revocation.md): A reinstatement in a fork undid a later revocation
+- [former-hosts-publish-twice](former-hosts-publish-twice.md): Replicas that returned to their former hosts published again
+- [frozen-list-keeps-wide-types](frozen-list-keeps-wide-types.md): A Flower list with a frozen tensor kept the widened types
+- [full-disk-blocks-expiry](full-disk-blocks-expiry.md): After a restart on a full disk, a lower `retained_rounds` freed nothing
+- [full-disk-blocks-lower-retention](full-disk-blocks-lower-retention.md): On a full disk, `configure --retained-rounds` failed
+- [full-spill-disk-traps-devices](full-spill-disk-traps-devices.md): A node with a full spill disk stayed ready
+- [full-store-reports-healthy](full-store-reports-healthy.md): A store without room for a result raised no alert
+- [gap-certificates-are-not-repaired](gap-certificates-are-not-repaired.md): Certificates in a gap were never repaired
+- [gap-file-survives-lost-outcome](gap-file-survives-lost-outcome.md): A stored gap survived `outcome_lost`
+- [gap-hides-published-round](gap-hides-published-round.md): An unsigned `round_in_gap` turned a published round into an abort
+- [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
+- [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
+- [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
+- [high-latency-shrinks-batches](high-latency-shrinks-batches.md): High latency to etcd limited a node to about 8 receipts a second
+- [honest-devices-get-no-verdict](honest-devices-get-no-verdict.md): Honest devices got no verdict
+- [huge-weight-raises-with-noise](huge-weight-raises-with-noise.md): With noise, a weight of 2^32 was refused
+- [hung-spill-disk-stays-ready](hung-spill-disk-stays-ready.md): A node with a hung spill disk stayed ready
+- [hung-store-directory-blocks-start](hung-store-directory-blocks-start.md): No aggregator started while one store's mount hung
+- [idle-node-ignores-unwritable-ledger](idle-node-ignores-unwritable-ledger.md): An idle node stayed ready while the ledger took no write
+- [idle-task-pages](idle-task-pages.md): An idle task paged the operator
+- [init-copy-publishes-twice](init-copy-publishes-twice.md): A copy of the output of `init` reused round numbers
+- [init-from-drops-edited-settings](init-from-drops-edited-settings.md): `init --from` took the round settings of the first `init`
+- [init-from-drops-models](init-from-drops-models.md): `has_models` was lost, or changed only in part
+- [interrupted-follower-skips-round](interrupted-follower-skips-round.md): A signal made a Python follower skip a round
+- [invalid-url-key-gives-400](invalid-url-key-gives-400.md): A wrong URL key with `%ff` in the path got 400 instead of 404
+- [jitter-delays-retry-past-deadline](jitter-delays-retry-past-deadline.md): After an outage, devices that had been refused returned too late
+- [join-round-excludes-restored-device](join-round-excludes-restored-device.md): The documented loop never joined a round after a restore
+- [join-round-raises-on-conflict](join-round-raises-on-conflict.md): Both `join_round` samples raised `ConflictingUpdateError`
+- [join-round-raises-when-late](join-round-raises-when-late.md): The manual's device raised for a late update
+- [kotlin-freed-buffer](kotlin-freed-buffer.md): Kotlin: the collector freed a buffer during a native call
+- [kotlin-invalid-reply-count](kotlin-invalid-reply-count.md): One misrouted URL ended a mobile upload
+- [kotlin-overload-resends](kotlin-overload-resends.md): Each `overloaded` cost a phone a whole body, on the same route
+- [kotlin-progressing-upload-gives-up](kotlin-progressing-upload-gives-up.md): A phone gave up an upload that advanced
+- [kotlin-read-only-output](kotlin-read-only-output.md): Kotlin wrote to a read-only buffer
+- [kotlin-refuses-witnessed-member](kotlin-refuses-witnessed-member.md): A phone stored a refusal for a round that it had witnessed
+- [kotlin-resend-fails-behind-nginx](kotlin-resend-fails-behind-nginx.md): Behind nginx, Kotlin sent each resent body into a closed connection
+- [kotlin-sample-misses-postponed-round](kotlin-sample-misses-postponed-round.md): After an outage, the Kotlin sample prepared for the wrong round
+- [kotlin-shared-download](kotlin-shared-download.md): Two downloads of one result corrupted each other
+- [kotlin-stale-open-round](kotlin-stale-open-round.md): An old announcement used up an update
+- [kotlin-stays-at-paused-aggregator](kotlin-stays-at-paused-aggregator.md): A phone stayed 90 s at a paused aggregator
+- [kotlin-upload-hangs](kotlin-upload-hangs.md): A mobile upload blocked without end on a silent aggregator
+- [lagging-node-hides-fork](lagging-node-hides-fork.md): A device uploaded to a fork whose announcement had no outcome
+- [late-store-is-refused-after-recovery](late-store-is-refused-after-recovery.md): After a recovery on a new ledger, a store that started late was refused
+- [late-verification-is-not-witnessed](late-verification-is-not-witnessed.md): A round that was verified after its epoch had ended was not witnessed
+- [latency-step-blocks-node-with-slow-uploads](latency-step-blocks-node-with-slow-uploads.md): A rise in latency blocked a node for as long as its slow uploads lasted
+- [latency-step-limits-uploads](latency-step-limits-uploads.md): A rise in latency limited a node to 16 uploads for good
+- [later-backup-loses-revocation](later-backup-loses-revocation.md): A refused backup made the restore of a later one lose a revocation
+- [ledger-of-another-ratchet](ledger-of-another-ratchet.md): A ledger of another ratchet refused every upload
+- [long-runs-are-stale](long-runs-are-stale.md): The long runs predate the code that they vouch for (open)
+- [lookup-calls-witnessed-round-aborted](lookup-calls-witnessed-round-aborted.md): A lookup called a witnessed round aborted
+- [lost-certificate-blocks-device](lost-certificate-blocks-device.md): One store's outage excluded each device that had witnessed a lost certificate
+- [lost-certificate-hides-published-rounds](lost-certificate-hides-published-rounds.md): One lost certificate made all later rounds count as aborted
+- [lost-checkpoint-blocks-rounds](lost-checkpoint-blocks-rounds.md): A checkpoint that every store had lost blocked all later rounds
+- [lost-etcd-connection-stalls-node](lost-etcd-connection-stalls-node.md): One lost connection to etcd made a node unready for 10 minutes
+- [lost-ledger-calls-expired-rounds-lost](lost-ledger-calls-expired-rounds-lost.md): After a restore or a recovery, expired rounds were reported as lost
+- [lost-ledger-forgets-largest-retention](lost-ledger-forgets-largest-retention.md): A new ledger lacked the largest `retained_rounds`
+- [lost-only-store-blocks-removals](lost-only-store-blocks-removals.md): A failed removal of the only store blocked every later one
+- [lost-result-stays-retryable](lost-result-stays-retryable.md): A lost result answered "retry" without end
+- [lost-round-hides-lost-receipts](lost-round-hides-lost-receipts.md): A round that was marked as lost hid lost receipts
+- [lost-store-change-goes-unnoticed](lost-store-change-goes-unnoticed.md): A snapshot still undid a store's move
+- [lost-sum-ends-trainer](lost-sum-ends-trainer.md): A trainer could not pass a round whose sum was lost
+- [lowered-retention-keeps-stale-mark](lowered-retention-keeps-stale-mark.md): After a lowered retention, a snapshot lost a later, larger value
+- [lying-replica-aborts-round](lying-replica-aborts-round.md): One replica or launcher could abort a round with one device
+- [many-revocations-block-start](many-revocations-block-start.md): With two million revocations on etcd, no aggregator could start
+- [many-rotations-hide-restore](many-rotations-hide-restore.md): Many rotations in one round hid a restore of the ledger
+- [mean-overwrites-device-file](mean-overwrites-device-file.md): `--mean` could overwrite a device's key
+- [member-is-asked-for-body](member-is-asked-for-body.md): A member was asked for its body again
+- [member-is-listed-as-refused](member-is-listed-as-refused.md): A member was also listed as refused
+- [memory-image-publishes-twice](memory-image-publishes-twice.md): A reverted memory image can still give a second sum
+- [migrate-accepts-stale-ledger](migrate-accepts-stale-ledger.md): `migrate` accepted a stale version 1 ledger
+- [migrate-confirms-reverted-disk](migrate-confirms-reverted-disk.md): A second migration confirmed a reverted disk
+- [migrate-ignores-key-prefix](migrate-ignores-key-prefix.md): `migrate` missed a ledger under another key prefix
+- [migrate-keeps-earlier-enclave](migrate-keeps-earlier-enclave.md): `migrate` said "up to date" while no replica could serve
+- [migrate-misses-released-round](migrate-misses-released-round.md): `migrate` missed a 0.1.0 ledger that was reverted with its stores
+- [migrated-revocations-are-unprotected](migrated-revocations-are-unprotected.md): `restore` silently lost revocations from before `migrate`
+- [migration-after-0-3-publishes-twice](migration-after-0-3-publishes-twice.md): A task that release 0.3 had migrated still got a second ratchet
+- [misrouted-url-ends-outage-wait](misrouted-url-ends-outage-wait.md): One stale URL turned an outage into a refusal in Python
+- [missing-mount-displaces-directory](missing-mount-displaces-directory.md): A missing mount displaced the intact directory, and a recoverable round was aborted
+- [mixed-fleet-never-ends-wait](mixed-fleet-never-ends-wait.md): A mixed fleet did not end the wait after a reboot
+- [mobile-samples-fail](mobile-samples-fail.md): The documented iOS and Android steps broke the platforms' rules
+- [model-download-timeout](model-download-timeout.md): Model downloads waited in series
+- [moved-directory-gets-removed-id](moved-directory-gets-removed-id.md): A moved directory stopped every aggregator
+- [moved-store-and-original-are-both-ready](moved-store-and-original-are-both-ready.md): Aggregators on a moved store and on its original were both ready
+- [moved-store-gets-removed-id](moved-store-gets-removed-id.md): A store that moved with its files stopped every aggregator
+- [new-backup-trusts-lost-ledger](new-backup-trusts-lost-ledger.md): A backup into a new directory succeeded on a lost ledger
+- [new-endpoints-drop-model-assignment](new-endpoints-drop-model-assignment.md): A snapshot at new endpoints lost a model assignment
+- [new-task-binds-bucket-of-earlier-release](new-task-binds-bucket-of-earlier-release.md): A new task bound the bucket of a running task of an earlier release
+- [new-task-binds-store-without-certificate](new-task-binds-store-without-certificate.md): A new task binds an earlier release's store that has no certificate of round 1 (open)
+- [nginx-starves-downloads](nginx-starves-downloads.md): Behind nginx, one unready aggregator stopped the trainer and most downloads
+- [noise-repeat-leaks](noise-repeat-leaks.md): With noise, a device's absence revealed that its tensors repeated
+- [noisy-update-does-not-wait-for-next-round](noisy-update-does-not-wait-for-next-round.md): With noise, a new update did not wait for the next round
+- [noisy-zero-weight](noisy-zero-weight.md): A round without weight decoded to amplified noise
+- [old-apps-cannot-confirm](old-apps-cannot-confirm.md): Apps of 0.3.0 cannot confirm a reboot
+- [old-backup-loses-reinstatement](old-backup-loses-reinstatement.md): A later backup of 0.3.0 lost its reinstatement
+- [old-host-backup-hides-restore](old-host-backup-hides-restore.md): Hosts with an old trust file missed a restore of the ledger
+- [old-round-read-is-refused](old-round-read-is-refused.md): An idle aggregator refused a sequential reader of old rounds
+- [old-snapshot-forgets-largest-retention](old-snapshot-forgets-largest-retention.md): An old snapshot forgot the largest retention
+- [old-snapshot-with-models-never-starts](old-snapshot-with-models-never-starts.md): After the restore of an old snapshot with many models, no aggregator started
+- [old-trust-file-is-summed](old-trust-file-is-summed.md): A device with an old trust file was told that it failed, and was summed
+- [one-device-skews-weighted-mean](one-device-skews-weighted-mean.md): One device skews a mean whose typical weights are far below `max_weight` (open)
+- [one-line-trust-text-leaks-url-key](one-line-trust-text-leaks-url-key.md): An error quoted a trust file's text that had lost its line breaks
+- [one-path-names-two-directories](one-path-names-two-directories.md): One path named two directories
+- [one-pending-reply-ends-audit](one-pending-reply-ends-audit.md): One false `outcome_pending` ended an audit
+- [one-receipt-key-stops-failover](one-receipt-key-stops-failover.md): One aggregator with an untrusted receipt key stopped a client
+- [one-replica-reveals-all](one-replica-reveals-all.md): One replica's secrets expose all later updates, and no certificate can be revoked (open)
+- [orphan-checkpoint-skips-mount-wait](orphan-checkpoint-skips-mount-wait.md): An uncommitted checkpoint made a late mount abort a round at once
+- [other-metrics-get-first-receipt](other-metrics-get-first-receipt.md): An update with other metrics got the first update's receipt
+- [other-stores-become-ready](other-stores-become-ready.md): An aggregator with more or fewer stores became ready
+- [outage-discards-trained-updates](outage-discards-trained-updates.md): An outage made waiting devices discard their updates
+- [outcome-is-served-before-relay](outcome-is-served-before-relay.md): A result was served while no replica held its outcome
+- [overlap-names-closed-round](overlap-names-closed-round.md): With noise, an overlap gave a false `ConflictingUpdate`
+- [overlapping-submit-drops-receipt](overlapping-submit-drops-receipt.md): The slower of two overlapping submissions got no receipt
+- [overlapping-submit-reports-budget](overlapping-submit-reports-budget.md): The slower of two submissions reported the budget instead of the receipt
+- [overlapping-submit-reports-wrong-model](overlapping-submit-reports-wrong-model.md): An overlapping submission called a saved update unused
+- [overloaded-upload-outlasts-outage](overloaded-upload-outlasts-outage.md): An upload outlasted its `outage_timeout`
+- [overtaken-witness](overtaken-witness.md): A witness of a fork was ignored once the copy was past its round
+- [paused-sqlite-commit-stalls-all](paused-sqlite-commit-stalls-all.md): A process that was paused in a SQLite commit stopped all others
+- [paused-submit-reports-rollback](paused-submit-reports-rollback.md): A paused `submit` reported a rollback of a healthy service
+- [permanent-halt-is-not-named](permanent-halt-is-not-named.md): A halt that needed `recover` showed only as unavailable replicas
+- [phone-doubles-retry-after](phone-doubles-retry-after.md): A phone could wait twice `Retry-After`
+- [power-loss-stalls-flower-run](power-loss-stalls-flower-run.md): A power loss stalled a Flower run until an operator confirmed
+- [power-loss-stalls-live-fleet](power-loss-stalls-live-fleet.md): A power loss left results waiting for an operator
+- [power-loss-stalls-waiting-devices](power-loss-stalls-waiting-devices.md): A power loss stalled a fleet that followed the Python manual
+- [prepared-again-is-reported-unsaved](prepared-again-is-reported-unsaved.md): `upload` called a summed update "not saved"
+- [proxy-refusal-uses-up-update](proxy-refusal-uses-up-update.md): A proxy's refusal used up an update
+- [prune-deletes-retained-results](prune-deletes-retained-results.md): `backup --prune` deleted retained results after a short outage
+- [public-certificate-procedure](public-certificate-procedure.md): The procedure for a public certificate stopped intake
+- [python-join-round-excludes-restored-device](python-join-round-excludes-restored-device.md): `join_round` of the Python manual never joined a round after a restore
+- [python-join-round-floods-proxy](python-join-round-floods-proxy.md): `join_round` of the Python manual retried a proxy's refusal without a delay
+- [python-stale-open-round](python-stale-open-round.md): An old announcement used up an update in Python
+- [python-timeout-panics](python-timeout-panics.md): An expired `timeout` in Python could panic
+- [raised-retention-answers-unavailable](raised-retention-answers-unavailable.md): The retention boundary moved back over deleted results
+- [ratchet-alert-is-blind-at-start](ratchet-alert-is-blind-at-start.md): A healthy first start exported the ratchet
+- [read-only-store-revives-expired-results](read-only-store-revives-expired-results.md): A read-only store brought every expired result back to the others
+- [reboot-wait-starves-check-in](reboot-wait-starves-check-in.md): The wait after a reboot starved devices that check in
+- [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (open)
+- [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch
+- [recover-as-root-breaks-etcd](recover-as-root-breaks-etcd.md): After `recover` as root, etcd crashed at each start
+- [recover-as-root-breaks-sqlite](recover-as-root-breaks-sqlite.md): `recover` as root created a ledger that no aggregator could write
+- [recover-drops-revocation](recover-drops-revocation.md): A recovery dropped a revocation that all replicas recorded
+- [recover-fails-on-stopped-replicas](recover-fails-on-stopped-replicas.md): On one host, `recover` failed if it could not start or reach the stopped replicas
+- [recover-ignores-key-prefix](recover-ignores-key-prefix.md): `recover` succeeded on an unused etcd prefix
+- [recover-takes-extended-duration](recover-takes-extended-duration.md): A recovery took its round duration from an extended round
+- [recover-uses-initial-duration](recover-uses-initial-duration.md): The first round of a recovery had the duration from `init`
+- [recover-voids-live-round](recover-voids-live-round.md): `recover` voided a healthy round when it could not reach the aggregators
+- [recovered-task-refuses-trainer](recovered-task-refuses-trainer.md): In a recovered task, a restart without etcd ended the trainer
+- [recovery-drops-store-and-retention-marks](recovery-drops-store-and-retention-marks.md): A recovery hid that a snapshot had lost a change of the stores, or a retention
+- [recovery-hides-fork](recovery-hides-fork.md): A recovery hid a second outcome from the device that had seen the first
+- [recovery-hides-revocation-of-retired-key](recovery-hides-revocation-of-retired-key.md): A retired key and a recovery hid a lost revocation
+- [recovery-omits-unstartable-replicas](recovery-omits-unstartable-replicas.md): A recovery loses the last certificate if no stopped replica can start (open)
+- [recovery-refuses-added-store](recovery-refuses-added-store.md): After a recovery on an older ledger, the task refused its own added store
+- [recovery-takes-slow-replicas-for-stopped](recovery-takes-slow-replicas-for-stopped.md): `recover` took slow replicas for stopped ones
+- [refusal-stalls-earlier-replicas](refusal-stalls-earlier-replicas.md): One invalid upload stopped all receipts if the replicas were of 0.3
+- [remounted-disk-stays-denied](remounted-disk-stays-denied.md): A store stayed unusable after its disk returned
+- [remove-lost-store-after-recovery](remove-lost-store-after-recovery.md): `remove-store` of a silent store took hours after a recovery
+- [remove-store-loses-slow-result](remove-store-loses-slow-result.md): `remove-store` lost a result whose write was slow
+- [remove-store-removes-another-store](remove-store-removes-another-store.md): An edit of `stores` renumbered the stores
+- [remove-store-trusts-outdated-disk](remove-store-trusts-outdated-disk.md): `remove-store` dropped the only store while it ran on an earlier copy of its disk
+- [remove-store-trusts-unmounted-server](remove-store-trusts-unmounted-server.md): `remove-store` dropped the only store server while its mount was missing
+- [removed-aggregator-supplies-settings](removed-aggregator-supplies-settings.md): `add-aggregator` and `init --from` copied a removed aggregator's settings
+- [removed-assertions](removed-assertions.md): Two changes removed checks instead of keeping them
+- [renamed-state-publishes-twice](renamed-state-publishes-twice.md): A state directory that was renamed back gave a second sum
+- [repair-approves-replacement-during-drain](repair-approves-replacement-during-drain.md): After an interrupted `remove-store`, `repair` approved a harmful replacement
+- [repair-approves-replacing-only-archive](repair-approves-replacing-only-archive.md): `repair` approved the replacement of the only archive store
+- [repair-checks-removed-store](repair-checks-removed-store.md): `repair` checked a removed store instead of its replacement
+- [repair-succeeds-with-empty-store](repair-succeeds-with-empty-store.md): `repair` succeeded while a store was almost empty
+- [repair-trusts-lost-ledger](repair-trusts-lost-ledger.md): `repair` on a lost ledger skipped certificates
+- [repeated-assignment-is-refused](repeated-assignment-is-refused.md): A repeated model assignment was refused although it had taken effect
+- [repeated-enrolment-sums-update-twice](repeated-enrolment-sums-update-twice.md): A second enrolment put one update into a sum twice
+- [repeated-migration-publishes-twice](repeated-migration-publishes-twice.md): A second migration permitted a second ratchet
+- [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
+- [repeated-replica-url-counts-twice](repeated-replica-url-counts-twice.md): A replica that was listed twice counted twice
+- [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
+- [replaced-directory-stays-unwritable](replaced-directory-stays-unwritable.md): A replaced blob directory stayed unwritable
+- [replaced-spill-disk-stays-unready](replaced-spill-disk-stays-unready.md): A node stayed unready after its broken spill disk was replaced
+- [replaced-values-report-saved](replaced-values-report-saved.md): A rerun from stored values did not learn that zero was sent
+- [replica-pause-shrinks-window](replica-pause-shrinks-window.md): A pause of the replicas shrank the admission window to its minimum
+- [reservation-expires-before-retry-after](reservation-expires-before-retry-after.md): A device that obeyed `Retry-After` never got its reserved slot
+- [restore-accepts-incomplete-backup](restore-accepts-incomplete-backup.md): `restore` reported rounds that the backup lacked
+- [restore-advises-second-recovery](restore-advises-second-recovery.md): `restore` after `recover` advised another `recover`
+- [restore-after-raise-calls-expired-rounds-lost](restore-after-raise-calls-expired-rounds-lost.md): After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (open)
+- [restore-fails-with-many-models](restore-fails-with-many-models.md): A ledger with 63 or more assigned models could not be restored
+- [restore-forgets-budget](restore-forgets-budget.md): A restored device spent its privacy budget again
+- [restore-ignores-store-changes-after-edit](restore-ignores-store-changes-after-edit.md): After an edit of `stores`, `restore` ignored the added and removed stores
+- [restore-lapses-largest-retention](restore-lapses-largest-retention.md): A restore of the ledger made the largest `retained_rounds` lapse
+- [restore-lets-original-displace-moved-store](restore-lets-original-displace-moved-store.md): After the loss of the ledger, the outdated original displaces a moved store (open)
+- [restore-loses-reinstatement](restore-loses-reinstatement.md): `restore` lost a `revoke --undo`
+- [restore-restarts-at-round-1](restore-restarts-at-round-1.md): A restore succeeded on a deployment that had restarted at round 1
+- [restore-revives-old-retention](restore-revives-old-retention.md): `restore` brought back a smaller `retained_rounds`
+- [restore-revives-removed-added-store](restore-revives-removed-added-store.md): `restore` returned the archive to an added store that had been removed
+- [restore-revokes-migrated-reinstatement](restore-revokes-migrated-reinstatement.md): A restore revoked a device that 0.3.0 had reinstated
+- [restore-skips-corrupt-blob](restore-skips-corrupt-blob.md): `backup` and `restore` kept corrupt copies
+- [restore-undoes-refusal](restore-undoes-refusal.md): A restore turned a final refusal into a receipt
+- [restore-with-other-config-ignores-removal](restore-with-other-config-ignores-removal.md): `restore` with another aggregator's config ignored the backup's removal of a store
+- [restored-phone-cannot-renew-budget](restored-phone-cannot-renew-budget.md): A restored phone could not renew its privacy budget
+- [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
+- [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file (open)
+- [result-download-timeout](result-download-timeout.md): Downloads of results had no storage timeout
+- [result-withholds-witness](result-withholds-witness.md): `result --device` detected a fork and told no aggregator
+- [resumed-task-pages](resumed-task-pages.md): A task paged when its model arrived after a pause
+- [retired-key-hides-migrated-restore](retired-key-hides-migrated-restore.md): A retired key hid a restore from before the migration
+- [retired-key-hides-restore](retired-key-hides-restore.md): Retiring a receipt key hid a restore of the ledger
+- [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
+- [reverted-replica-keeps-old-watermark](reverted-replica-keeps-old-watermark.md): A reverted replica kept an old watermark after its peers confirmed it
+- [revocation-count-hides-lost-revocation](revocation-count-hides-lost-revocation.md): Two sets of revoke commands had one count
+- [revocation-is-late](revocation-is-late.md): Revoked devices got receipts for over 10 s
+- [revoke-pipe-fails-as-another-user](revoke-pipe-fails-as-another-user.md): `revoke --file -` failed as another user
+- [revoked-update-is-summed](revoked-update-is-summed.md): An update that was refused as revoked was in the sum
+- [rewritten-key-hides-revert](rewritten-key-hides-revert.md): A rewritten platform key hid a reverted disk
+- [rolling-upgrade-stops-old-aggregators](rolling-upgrade-stops-old-aggregators.md): The first upgraded aggregator stopped all others
+- [rotation-hides-restore](rotation-hides-restore.md): A host that missed a key rotation dropped a receipted update
+- [rotation-writes-unmigrated-directory](rotation-writes-unmigrated-directory.md): `rotate-receipt-key` wrote to an unmigrated deployment
+- [running-finalizer-skips-reboot-wait](running-finalizer-skips-reboot-wait.md): A running finalizer skipped the wait after a reboot
+- [same-tensors-twice](same-tensors-twice.md): Equal tensors joined a second round or task
+- [scrub-revives-expired-results](scrub-revives-expired-results.md): `repair --scrub` brought expired results back
+- [sealed-round-skips-reboot-wait](sealed-round-skips-reboot-wait.md): A sealed round skipped the wait after a reboot
+- [second-recovery-reuses-rounds](second-recovery-reuses-rounds.md): Two recoveries from one copy used the same round numbers
+- [second-recovery-undoes-revocation](second-recovery-undoes-revocation.md): After two recoveries, an earlier `revoke --undo` cancelled a later revocation
+- [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
+- [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
+- [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
+- [short-missing-mount-aborts-round](short-missing-mount-aborts-round.md): A mount that was missing between two checks caused the automatic abort
+- [side-by-side-drops-revocations](side-by-side-drops-revocations.md): The side-by-side upgrade dropped every revocation
+- [silent-cache-makes-phone-miss-round](silent-cache-makes-phone-miss-round.md): A silent cache cost a phone two minutes for each transfer, and so its round
+- [silent-store-stalls-restore](silent-store-stalls-restore.md): With one silent store, `restore` took 3 s for every four blobs
+- [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
+- [slow-ledger-link](slow-ledger-link.md): One batch on a slow link to etcd stopped all receipts
+- [slow-mount-restarts-aggregators](slow-mount-restarts-aggregators.md): One slow store directory put every aggregator in a restart loop
+- [slow-replicas-delay-receipts](slow-replicas-delay-receipts.md): With very slow replicas, admitted uploads waited over 3 s
+- [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
+- [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
+- [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
+- [snapshot-drill-uses-live-bucket](snapshot-drill-uses-live-bucket.md): A drill from an etcd snapshot used the live bucket
+- [snapshot-lets-empty-store-displace-archive](snapshot-lets-empty-store-displace-archive.md): On an old snapshot, an empty store still displaced the archive
+- [snapshot-publishes-twice](snapshot-publishes-twice.md): A reverted disk snapshot gave a second sum
+- [snapshot-undoes-store-move](snapshot-undoes-store-move.md): A snapshot undid `add-store` and `remove-store`
+- [spent-privacy-ignores-exact-rounds](spent-privacy-ignores-exact-rounds.md): A device reported perfect privacy after a round without noise
+- [sqlite-snapshot-is-shadowed](sqlite-snapshot-is-shadowed.md): The documented SQLite restore adopted an empty ledger
+- [stale-disk-marker-aborts-round](stale-disk-marker-aborts-round.md): A node that missed a disk change counted checkpoints on the mount point
+- [stale-reinstatement-undoes-revocation](stale-reinstatement-undoes-revocation.md): An earlier `revoke --undo` cancelled a later revocation
+- [stale-url-hides-new-epoch](stale-url-hides-new-epoch.md): In a recovered task, one bad URL ended a trainer at its start
+- [stalled-finalizer-keeps-duty](stalled-finalizer-keeps-duty.md): A stalled finalizer kept its duty
+- [stalled-model-upload-blocks-retry](stalled-model-upload-blocks-retry.md): One silent model upload blocked every publication at its node
+- [stopped-drill-erases-live-ratchet](stopped-drill-erases-live-ratchet.md): A backup with a stopped drill's config erased the live ratchet
+- [store-lost-during-removal-stalls-it](store-lost-during-removal-stalls-it.md): `remove-store` stalled if its store stopped answering during the copy
+- [store-moved-back-cannot-be-replaced](store-moved-back-cannot-be-replaced.md): A store that once had a second name is refused after the replacement of its disk (open)
+- [stored-values-join-second-round](stored-values-join-second-round.md): An encoded update's stored values joined a second round
+- [submit-ends-with-outcome-lost](submit-ends-with-outcome-lost.md): A simulated submission ended with `outcome_lost`
+- [superseded-replica-counts-for-receipt](superseded-replica-counts-for-receipt.md): A superseded process counted for a receipt
+- [suspects-waits-for-paused-aggregator](suspects-waits-for-paused-aggregator.md): `suspects` took minutes beside a paused aggregator
+- [swift-does-not-compile](swift-does-not-compile.md): The Swift binding did not compile
+- [swift-sample-forgets-saved-round](swift-sample-forgets-saved-round.md): A Swift phone that was killed while it awaited its result never verified it
+- [systemd-aggregator-cannot-read-manifest](systemd-aggregator-cannot-read-manifest.md): With umask 027, no aggregator started under systemd
+- [take-over-blocks-add-store](take-over-blocks-add-store.md): After a take-over, every `add-store` failed
+- [take-over-ignores-listed-directory](take-over-ignores-listed-directory.md): A take-over still ignored a listed directory
+- [take-over-ignores-listed-store](take-over-ignores-listed-store.md): A take-over ignored the listed bucket, and a published round was lost
+- [temporary-files-keep-keys](temporary-files-keep-keys.md): Killed commands left private keys in temporary files
+- [transfer-key-outlives-import](transfer-key-outlives-import.md): A replica's memory opened a recorded export of an erased link
+- [trust-file-error-leaks-url-key](trust-file-error-leaks-url-key.md): A syntax error quoted the URL key
+- [trust-file-value-leaks-url-key](trust-file-value-leaks-url-key.md): An error quoted a mistyped URL key
+- [trust-text-as-path-prints-key](trust-text-as-path-prints-key.md): An error quoted a trust file's text, with the URL key
+- [two-empty-replicas-hide-restore](two-empty-replicas-hide-restore.md): A receipt rested on one replica
+- [two-ratchets-in-one-epoch](two-ratchets-in-one-epoch.md): One epoch had two ratchets
+- [two-replacements-release-twice](two-replacements-release-twice.md): Two replacements at once allowed two decisions
+- [two-stores-on-one-host-lose-round](two-stores-on-one-host-lose-round.md): Two stores on one host lost a round with that host
+- [unadopted-ledger-calls-expired-result-lost](unadopted-ledger-calls-expired-result-lost.md): An aggregator on an unadopted snapshot called an expired result lost
+- [unbound-store-blocks-first-build-upgrade](unbound-store-blocks-first-build-upgrade.md): After an upgrade from 1004ca0, no aggregator started if one store had been down
+- [unmounted-spill-disk-restarts-node](unmounted-spill-disk-restarts-node.md): With the default spill directory, a node restarted at the unmount
+- [unreachable-store-aborts-published-round](unreachable-store-aborts-published-round.md): An unreachable store turned a published round into an abort
+- [unreadable-file-hides-certificate](unreadable-file-hides-certificate.md): One unreadable file hid a round's intact certificate
+- [unready-node-denies-published-model](unready-node-denies-published-model.md): A node on an empty ledger denied a published model
+- [unready-supervisor-skips-maintenance](unready-supervisor-skips-maintenance.md): `onesum up` started no added node until its host was ready
+- [unstable-tests](unstable-tests.md): Unstable tests
+- [up-breaks-etcd-replacement](up-breaks-etcd-replacement.md): Under `onesum up`, a replaced etcd member stayed dead
+- [up-restarts-removed-store](up-restarts-removed-store.md): `onesum up` restarted a removed store
+- [update-of-another-schema](update-of-another-schema.md): An update of another schema joined a round
+- [upgrade-renumbers-stores](upgrade-renumbers-stores.md): An upgrade from 0.3.0 renumbered healthy stores
+- [upgraded-enclave-attests-old-binary](upgraded-enclave-attests-old-binary.md): Rounds attested the old binary after an enclave upgrade
+- [upgraded-launcher-rejects-pinned-enclave](upgraded-launcher-rejects-pinned-enclave.md): After an upgrade within 0.3, no replica started again
+- [upload-gives-up-despite-progress](upload-gives-up-despite-progress.md): An upload gave up despite its progress
+- [upload-waits-for-storage-twice](upload-waits-for-storage-twice.md): An upload's storage timeouts added up
+- [values-leak-across-rounds](values-leak-across-rounds.md): Values leak across rounds
+- [verify-accepts-unloadable-sum](verify-accepts-unloadable-sum.md): `onesum verify` accepted a `sum.npy` that NumPy cannot load
+- [version-1-schema-is-rescaled](version-1-schema-is-rescaled.md): One device could rescale the mean of a version 1 schema
+- [voided-attempt-hides-receipt](voided-attempt-hides-receipt.md): A void attempt hid its receipt from a rerun
+- [wait-ends-after-short-outage](wait-ends-after-short-outage.md): A wait failed in an outage of 30 s that followed the outcome
+- [wait-forgets-recovered-url](wait-forgets-recovered-url.md): A wait never returned to a URL that had recovered
+- [waiting-follower-hides-next-round](waiting-follower-hides-next-round.md): `next_round_number` raised while another thread waited in the follower
+- [witness-body-memory](witness-body-memory.md): A body that arrived a byte at a time exhausted memory
+- [witness-connection-lockout](witness-connection-lockout.md): Slow bodies without a credential locked out every device
+- [wrong-digest-gets-model](wrong-digest-gets-model.md): A closed round served its model under a wrong digest
+- [zero-update-receipt](zero-update-receipt.md): A saved all-zero update could not recover its receipt
