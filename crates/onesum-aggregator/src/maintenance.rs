@@ -13,7 +13,9 @@ use onesum_state::blobs::{
     build_round_directory, list_group_directories, list_outcome_groups, locate_checkpoint,
     needs_repair, parse_round,
 };
-use onesum_state::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
+use onesum_state::ledger::{
+    Duty, Head, LedgerView, TaskFeed, delete_finished_round, delete_refusals,
+};
 use onesum_state::recovery::{LedgerMarks, archive_log_state};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{
@@ -49,6 +51,7 @@ pub(crate) struct Maintenance {
     pub lease: Lease,
     pub marks: Arc<LedgerMarks>,
     pub ledger: Arc<dyn Ledger>,
+    pub feed: Arc<TaskFeed>,
     pub blobs: BlobStore,
     pub checkpoints: CheckpointStore,
     pub quorum: Quorum,
@@ -178,7 +181,11 @@ impl Maintenance {
     async fn run_batch_repair(&self) -> Result<()> {
         let mut previous = BTreeSet::new();
         loop {
-            let pending_round = self.view.wait_for(|_| true).await.pending_round();
+            let find_round_with_members = |head: &Arc<Head>| {
+                let logs = self.view.list_logs_from(head.pending_round());
+                (logs.iter().any(|log| log.count_members() > 0)).then(|| head.pending_round())
+            };
+            let pending_round = self.view.wait_for_value(find_round_with_members).await;
             match self.checkpoints.list_underreplicated(BATCHES).await {
                 Ok(mut current) => {
                     current.retain(|name| parse_round(name) >= Some(pending_round));
@@ -248,7 +255,7 @@ impl Maintenance {
     /// A full ledger refuses the deletion, and must still be compacted.
     async fn maintain_ledger(&self, head: Arc<Head>) -> Result<()> {
         let deletion = delete_finished_round(&*self.ledger, &head).await;
-        self.ledger.maintain().await?;
+        self.feed.maintain_ledger().await?;
         Ok(deletion?)
     }
 

@@ -17,7 +17,8 @@ use crate::finalize::CONCURRENT_READ_COUNT;
 use crate::ingest::{compute_max_upload_size, compute_slot_size};
 use crate::model_files::MAX_LOADED_MODEL_COUNT;
 use crate::results::{
-    MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_LOADED_ROW_BYTES, MAX_PINNED_ROUND_COUNT,
+    MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_LOADED_PART_COUNT, MAX_LOADED_ROW_BYTES,
+    MAX_PINNED_ROUND_COUNT,
 };
 
 const MIB: u64 = 1 << 20;
@@ -32,6 +33,8 @@ const MIN_LOADED_OLD_FILES: u64 = 2;
 const BACKGROUND_WRITE_BYTES: u64 = 64 * MIB;
 /// The batches that the feeder caches, one commit's batch file, and the requests of four full batches.
 const BATCH_BYTES: u64 = 32 * MIB;
+/// A member's part of a certified batch, with six envelopes.
+const BATCH_BYTES_PER_MEMBER: u64 = 8 << 10;
 /// A member's Merkle nodes and index entry in a decoded list.
 const MEMBER_INDEX_BYTES: u64 = 112;
 
@@ -50,6 +53,8 @@ pub struct MemoryBudget {
     pub max_connections: usize,
     /// The most memory for the bodies of uploads.
     pub staging_bytes: u64,
+    /// What a configured limit leaves beyond `total_bytes`.
+    pub(crate) unused_bytes: u64,
     /// The most sums and member lists of old rounds in memory.
     pub(crate) old_file_count: u64,
     sizes: TaskSizes,
@@ -128,8 +133,13 @@ impl MemoryBudget {
             Some(bytes) => bytes.min(max_bytes - connection_bytes),
             None => usual_bytes - connection_bytes,
         };
+        let total_bytes = reserved_bytes + add_overhead(connection_bytes + staging_bytes);
         Ok(Self {
-            total_bytes: reserved_bytes + add_overhead(connection_bytes + staging_bytes),
+            total_bytes,
+            unused_bytes: match limit {
+                MemoryLimit::Budget(bytes) => bytes.saturating_sub(total_bytes),
+                MemoryLimit::HostShare(_) => 0,
+            },
             reserved_bytes,
             max_connections: connection_count as usize,
             staging_bytes,
@@ -138,25 +148,25 @@ impl MemoryBudget {
         })
     }
 
-    /// Plans rounds of `max_clients` members for a task beside the first. Its `total_bytes` omits the process,
-    /// the revocations, the connections and staging, which the first task's budget has.
+    /// Plans rounds of `min_member_count` members for a task beside the first. Its `total_bytes` omits what the
+    /// tasks share, which the first task's budget has.
     pub(crate) fn plan_later_task(trust: &Trust) -> Self {
         let sizes = TaskSizes::new(&trust.task, trust.has_models == Some(true));
-        let compute_bytes = |revoked_count| {
-            sizes.compute_reserved_bytes(Load {
-                member_count: sizes.max_clients,
-                revoked_count,
-                old_file_count: MIN_LOADED_OLD_FILES,
-            })
-        };
+        let total_bytes = sizes.compute_own_bytes(trust.task.parameters().min_member_count.into());
         Self {
-            total_bytes: compute_bytes(0) - PROCESS_BYTES,
-            reserved_bytes: compute_bytes(MAX_REVOKED_COUNT),
+            total_bytes,
+            reserved_bytes: total_bytes,
             max_connections: 0,
             staging_bytes: 0,
+            unused_bytes: 0,
             old_file_count: MIN_LOADED_OLD_FILES,
             sizes,
         }
+    }
+
+    /// Returns what a task beside the first needs for rounds of `member_count` members.
+    pub(crate) fn compute_own_bytes(&self, member_count: u64) -> u64 {
+        self.sizes.compute_own_bytes(member_count)
     }
 
     /// Whether the reserved share holds rounds of `member_count` members, beside `revoked_count` revocations.
@@ -220,35 +230,43 @@ impl TaskSizes {
     }
 
     fn compute_reserved_bytes(&self, load: Load) -> u64 {
+        PROCESS_BYTES
+            + load.revoked_count * size_of::<DeviceId>() as u64
+            + BACKGROUND_WRITE_BYTES
+            + BATCH_BYTES
+            + MAX_LOADED_ROW_BYTES
+            + self.compute_round_bytes(load.member_count, load.old_file_count)
+    }
+
+    /// A small task fills neither the cache of batches nor that of rows.
+    fn compute_own_bytes(&self, member_count: u64) -> u64 {
+        BATCH_BYTES.min(member_count.min(self.max_clients) * BATCH_BYTES_PER_MEMBER)
+            + MAX_LOADED_ROW_BYTES.min(MAX_LOADED_PART_COUNT as u64 * self.plain_sum)
+            + self.compute_round_bytes(member_count, MIN_LOADED_OLD_FILES)
+    }
+
+    /// Returns the memory of the sums, the member lists, the results and the models.
+    fn compute_round_bytes(&self, member_count: u64, old_file_count: u64) -> u64 {
         let Self {
             masked_sum,
             plain_sum,
             ..
         } = *self;
-        let member_count = load.member_count.min(self.max_clients);
+        let member_count = member_count.min(self.max_clients);
         let encoded_list = member_count * Entry::SIZE as u64;
         let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
         // Beside the spares: two checkpoints, the working sum, and the adder's buffer.
-        let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+        let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum;
         let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
         // The checkpoints are freed before the replicas' sums arrive, and the sum is unmasked and encoded.
         let finalization = masked_sum
             + encoded_list
             + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
         let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
-            + load.old_file_count * plain_sum.max(encoded_list)
-            + MAX_DECODED_LIST_COUNT * decoded_list
-            + MAX_LOADED_ROW_BYTES;
-        let revocations = load.revoked_count * size_of::<DeviceId>() as u64;
-        PROCESS_BYTES
-            + revocations
-            + running_sums
-            + BATCH_BYTES
-            + round_logs
-            + finalization
-            + results
-            + self.models
+            + old_file_count * plain_sum.max(encoded_list)
+            + MAX_DECODED_LIST_COUNT * decoded_list;
+        running_sums + round_logs + finalization + results + self.models
     }
 }
 

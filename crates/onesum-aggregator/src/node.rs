@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use onesum_protocol::{Digest, TaskId, Trust, UrlKey};
 use onesum_quorum::Quorum;
-use onesum_state::ledger::{Revocations, TaskLedger, build_task_prefix};
+use onesum_state::ledger::{LedgerFeed, Revocations, TaskFeed, TaskLedger, build_task_prefix};
 use onesum_state::metered::CallMeter;
 use onesum_state::retry::FailureLog;
 use onesum_state::{Dependencies, WallClock};
@@ -17,11 +17,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Settings;
 use crate::error::{AggregatorError, Result};
-use crate::ingest::{SpillFile, Staging, StagingQuota};
+use crate::ingest::{SpillFile, Staging};
 use crate::jitter::Jitter;
 use crate::memory::MemoryBudget;
 use crate::metrics::{Metrics, create_task_registry, register_process_metrics};
 use crate::probes::{LedgerProbe, StoreProbe};
+use crate::staging_quotas::StagingBudget;
 use crate::status::StatusReporter;
 
 /// What all tasks of one process share.
@@ -30,7 +31,9 @@ pub(crate) struct NodeContext {
     pub settings: Settings,
     /// The plan for the first task alone.
     pub memory_budget: MemoryBudget,
+    staging_budget: Arc<StagingBudget>,
     ledger: Arc<dyn Ledger>,
+    feed: Arc<LedgerFeed>,
     pub ledger_endpoints: Vec<String>,
     blobs: BlobStore,
     quorum: Quorum,
@@ -60,6 +63,7 @@ pub(crate) struct TaskContext {
     pub url_key: UrlKey,
     pub has_models: bool,
     pub ledger: Arc<dyn Ledger>,
+    pub feed: Arc<TaskFeed>,
     pub blobs: BlobStore,
     pub quorum: Quorum,
     pub memory_budget: MemoryBudget,
@@ -83,8 +87,15 @@ impl NodeContext {
         let jitter = Jitter::new(rng);
         let blobs = blobs.with_reader_index(jitter.draw_value(0..=usize::from(u16::MAX)));
         register_process_metrics(&call_metrics.registry);
+        let memory_budget = MemoryBudget::from_settings(&settings)?;
         Ok(Self {
-            memory_budget: MemoryBudget::from_settings(&settings)?,
+            memory_budget,
+            staging_budget: StagingBudget::new(
+                &settings.staging,
+                memory_budget.staging_bytes,
+                memory_budget.unused_bytes,
+            ),
+            feed: LedgerFeed::new(ledger.clone()),
             spill_file: SpillFile::create_shared(&settings.staging)?,
             revocations: Revocations::new(ledger.clone()).into(),
             ledger_probe: Arc::default(),
@@ -103,30 +114,37 @@ impl NodeContext {
         })
     }
 
-    /// Returns the context of the deployment's first task, with all of the staging budget.
+    /// Returns the context of the deployment's first task.
     pub fn open_first_task(&self) -> Result<TaskContext> {
-        let config = &self.settings.staging;
-        let quota = StagingQuota::new(config, self.memory_budget.staging_bytes, 1.0);
-        self.open_task(None, self.settings.trust.clone(), self.memory_budget, quota)
+        self.open_task(None, self.settings.trust.clone())
     }
 
-    /// Returns the context of the task of `trust`. Only the first task has no `name`.
-    pub fn open_task(
-        &self,
-        name: Option<String>,
-        trust: Trust,
-        memory_budget: MemoryBudget,
-        quota: StagingQuota,
-    ) -> Result<TaskContext> {
+    /// Returns the context of the task of `trust`. Only the first task has no `name`. It fails if the memory
+    /// budget has no room for the task, and dropping the context returns that memory.
+    pub fn open_task(&self, name: Option<String>, trust: Trust) -> Result<TaskContext> {
+        let (memory_budget, reserved_bytes) = match name {
+            None => (self.memory_budget, 0),
+            Some(_) => {
+                let budget = MemoryBudget::plan_later_task(&trust);
+                (budget, budget.total_bytes)
+            }
+        };
+        let staging = Staging::new(
+            self.spill_file.clone(),
+            &self.staging_budget,
+            reserved_bytes,
+            &trust.task,
+        )?;
         let task_id = trust.task.id();
         let (ledger, blobs, quorum) = match name {
             None => (self.ledger.clone(), self.blobs.clone(), self.quorum.clone()),
             Some(_) => (
                 Arc::new(TaskLedger::new(self.ledger.clone(), task_id)) as _,
                 self.blobs.with_prefix(&build_task_prefix(task_id)),
-                self.quorum.with_trust(trust.clone()),
+                self.quorum.add_task(trust.clone()),
             ),
         };
+        let key_prefix = (name.as_ref()).map_or_else(String::new, |_| build_task_prefix(task_id));
         let registry = create_task_registry(name.as_deref());
         let certification_meter = CallMeter::register(
             &registry,
@@ -139,7 +157,8 @@ impl NodeContext {
         Ok(TaskContext {
             url_key: trust.derive_url_key()?,
             has_models: trust.has_models.ok_or(AggregatorError::HasModelsMissing)?,
-            staging: Staging::new(self.spill_file.clone(), quota, &trust.task)?.into(),
+            staging: staging.into(),
+            feed: self.feed.add_task(key_prefix),
             failures: FailureLog::new(metrics.step_failures.clone()),
             name,
             trust,
@@ -156,5 +175,14 @@ impl NodeContext {
 impl TaskContext {
     pub fn is_first(&self) -> bool {
         self.name.is_none()
+    }
+
+    /// Whether there is memory for an open round of `member_count` members, beside `revoked_count` revocations.
+    pub fn reserve_members(&self, member_count: u64, revoked_count: u64) -> bool {
+        match self.is_first() {
+            true => self.memory_budget.has_room_for(member_count, revoked_count),
+            false => (self.staging.get_quota())
+                .try_reserve(self.memory_budget.compute_own_bytes(member_count)),
+        }
     }
 }

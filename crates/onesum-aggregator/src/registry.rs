@@ -23,9 +23,7 @@ use tower::ServiceExt;
 
 use crate::error::{AggregatorError, Result};
 use crate::http::{find_url_key, reject_stopped_task};
-use crate::memory::MemoryBudget;
 use crate::node::{NodeContext, TaskContext};
-use crate::staging_quotas::divide_staging;
 use crate::task_runtime::TaskRuntime;
 
 /// How long a task that has failed stays stopped.
@@ -79,12 +77,11 @@ impl TaskRegistry {
 
     /// Starts to serve the task of `trust`, which the replicas' log must have. `name` labels its metrics.
     ///
-    /// Every task's staging quota shrinks to make room. It fails, and changes nothing, if the memory budget
+    /// It fails, and changes nothing, if the memory budget
     /// is too small, or if a running task has the same name, id or URL key.
     pub fn start_task(&self, name: &str, trust: Trust) -> Result<(), AggregatorError> {
         let (node, mut later) = (&self.0.node, self.0.later.write());
-        let mut entries =
-            Vec::from_iter([&self.0.first].into_iter().chain(later.values()).cloned());
+        let entries = Vec::from_iter([&self.0.first].into_iter().chain(later.values()).cloned());
         let has_conflict = entries.iter().map(|entry| &entry.context).any(|other| {
             other.name.as_deref().unwrap_or_default() == name
                 || other.trust.task.id() == trust.task.id()
@@ -94,14 +91,7 @@ impl TaskRegistry {
                 "cannot start task {name:?}: a running task has its name, id or url_key"
             )));
         }
-        let budget = MemoryBudget::plan_later_task(&trust);
-        let tasks = (entries.iter().map(|entry| &entry.context.trust)).chain([&trust]);
-        let quotas = divide_staging(node, &Vec::from_iter(tasks))?;
-        let context = node.open_task(Some(name.into()), trust, budget, quotas[entries.len()])?;
-        let entry = Entry::new(node, context);
-        entries.push(entry.clone());
-        (entries.iter().zip(quotas))
-            .for_each(|(entry, quota)| entry.context.staging.set_quota(quota));
+        let entry = Entry::new(node, node.open_task(Some(name.into()), trust)?);
         later.insert(
             hash_url_key(&entry.context.url_key.to_segment()),
             entry.clone(),
@@ -122,13 +112,6 @@ impl TaskRegistry {
         entry.removed.cancel();
         self.0.node.later_reporters.lock().remove(&task_id);
         drop(current);
-        let entries = [&self.0.first].into_iter().chain(later.values());
-        let tasks = Vec::from_iter(entries.clone().map(|entry| &entry.context.trust));
-        // The current quotas still fit if no larger ones do.
-        for (entry, quota) in entries.zip(divide_staging(&self.0.node, &tasks).unwrap_or_default())
-        {
-            entry.context.staging.set_quota(quota);
-        }
         true
     }
 

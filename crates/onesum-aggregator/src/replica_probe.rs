@@ -11,7 +11,7 @@ use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::error::Result;
 use crate::probes::{PROBE_INTERVAL, REDACTED_ERROR, log_error};
@@ -67,9 +67,11 @@ impl ReplicaProbe {
         if view.head().is_none() {
             let _ = timeout(PROBE_INTERVAL, view.refresh()).await;
         }
+        let mut probed_at = Instant::now();
         loop {
             let head = view.head();
-            let report = Arc::new(probe_replicas(quorum, head.as_deref()).await);
+            let report = Arc::new(probe_replicas(quorum, head.as_deref(), probed_at).await);
+            probed_at = Instant::now();
             for (index, state) in report.states.iter().enumerate() {
                 if let Err(error) = state {
                     log_error(
@@ -93,12 +95,12 @@ impl ReplicaProbe {
     }
 }
 
-async fn probe_replicas(quorum: &Quorum, head: Option<&Head>) -> ReplicaReport {
+async fn probe_replicas(quorum: &Quorum, head: Option<&Head>, since: Instant) -> ReplicaReport {
     let is_bound = head.is_some_and(|head| head.links.bind_quorum(quorum).is_ok());
     let states = match head {
         // A join would change the state that the recovery continues, and the replicas would refuse it.
         Some(head) if head.links.awaits_recovery() => Vec::new(),
-        _ => quorum.probe_replicas().await,
+        _ => quorum.probe_replicas_since(since).await,
     };
     // A client that is not bound follows any epoch.
     let has_other_epoch = |head: &Head| head.links.precedes_epoch_of(&quorum.get_trust().task);

@@ -1,51 +1,281 @@
-//! Divides a node's staging bytes among its tasks, so that no task can take another's.
+//! Shares a node's staging budget among its tasks, by demand.
+//!
+//! A task holds a *share* of the budget, which is the same fraction of its memory and of its spill space. It
+//! may raise that share to four fifths of what the other tasks leave. So one busy task can use most of the
+//! budget, some room is always free for a task that becomes busy, and tasks that all want more converge to
+//! equal shares as their uploads end. An only task has the whole budget.
+//!
+//! A task beside the first also *reserves* the memory of its sums, member lists and results here.
 
-use onesum_protocol::{Task, Trust};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use crate::config::MemoryLimit;
+use parking_lot::Mutex;
+
+use crate::config::StagingConfig;
 use crate::error::{AggregatorError, Result};
-use crate::ingest::{StagingQuota, compute_max_upload_size, compute_slot_overhead};
-use crate::memory::MemoryBudget;
-use crate::node::NodeContext;
 
-/// Returns the quota of each of `tasks`, which begin with the first task of `node`.
-///
-/// The memory that a later task reserves comes from the unused budget, and then from staging. Each task
-/// gets room for one upload, and a share of the rest in proportion to the bytes of its largest round.
-pub(crate) fn divide_staging(node: &NodeContext, tasks: &[&Trust]) -> Result<Vec<StagingQuota>> {
-    let budget = node.memory_budget;
-    let unused_bytes = match node.settings.memory_limit {
-        MemoryLimit::Budget(bytes) => bytes.saturating_sub(budget.total_bytes),
-        MemoryLimit::HostShare(_) => 0,
-    };
-    let reserved_bytes: u64 = (tasks.iter().skip(1))
-        .map(|trust| MemoryBudget::plan_later_task(trust).total_bytes)
-        .sum();
-    let min_bytes: u64 = tasks
-        .iter()
-        .map(|trust| compute_upload_bytes(&trust.task))
-        .sum();
-    let needed_bytes = reserved_bytes.saturating_sub(unused_bytes) + min_bytes;
-    let spare_bytes = budget.staging_bytes.checked_sub(needed_bytes).ok_or_else(|| {
-        AggregatorError::Config(format!(
-            "{} tasks need {} more bytes than the memory budget leaves; raise memory_budget_bytes or staging.memory_bytes",
-            tasks.len(),
-            needed_bytes - budget.staging_bytes
-        ))
-    })?;
-    let compute_weight =
-        |task: &Task| compute_upload_bytes(task) as f64 * f64::from(task.parameters().max_clients);
-    let total_weight: f64 = tasks.iter().map(|trust| compute_weight(&trust.task)).sum();
-    let plan_quota = |trust: &&Trust| {
-        let share = compute_weight(&trust.task) / total_weight;
-        let memory_bytes = compute_upload_bytes(&trust.task) + (spare_bytes as f64 * share) as u64;
-        StagingQuota::new(&node.settings.staging, memory_bytes, share)
-    };
-    Ok(tasks.iter().map(plan_quota).collect())
+/// A task may take this fraction of what the others leave.
+const MAX_FREE_FRACTION: f64 = 0.8;
+
+/// The reservations and guaranteed shares may take this fraction of the budget. The rest is for uploads.
+const MAX_RESERVED_SHARE: f64 = 0.75;
+
+/// A reservation lasts until this many rounds have closed, which covers the rounds that a task keeps in memory.
+const RESERVED_ROUND_COUNT: usize = 16;
+
+/// The staging bytes of one node.
+pub(crate) struct StagingBudget {
+    pub memory_bytes: u64,
+    pub resident_bytes: u64,
+    pub spill_bytes: u64,
+    /// Memory outside staging that no other part of the process uses. Reservations take it first.
+    unused_bytes: u64,
+    accounts: Mutex<Accounts>,
 }
 
-/// Returns the memory in which one upload certainly fits, although its last chunk may be partly empty.
-fn compute_upload_bytes(task: &Task) -> u64 {
-    let upload_size = compute_max_upload_size(task);
-    (upload_size + upload_size.min(crate::ingest::CHUNK_SIZE)) as u64 + compute_slot_overhead(task)
+#[derive(Default)]
+struct Accounts {
+    next_id: u64,
+    by_id: BTreeMap<u64, Account>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    guaranteed_share: f64,
+    used_share: f64,
+    /// Includes the free chunks that the task keeps for reuse.
+    touched_bytes: u64,
+    min_reserved_bytes: u64,
+    /// For each recent round, latest first.
+    reserved_bytes: [u64; RESERVED_ROUND_COUNT],
+}
+
+/// One task's account in a [`StagingBudget`]. Dropping it returns everything to the other tasks.
+pub(crate) struct StagingQuota {
+    pub budget: Arc<StagingBudget>,
+    id: u64,
+}
+
+impl StagingBudget {
+    pub fn new(config: &StagingConfig, memory_bytes: u64, unused_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            memory_bytes,
+            resident_bytes: config.resident_bytes.unwrap_or(0),
+            spill_bytes: config.spill_bytes,
+            unused_bytes,
+            accounts: Mutex::default(),
+        })
+    }
+
+    /// Adds a task that always has `guaranteed_share` and `reserved_bytes`. The result does not depend on the
+    /// uploads in progress.
+    pub fn open_quota(
+        self: &Arc<Self>,
+        guaranteed_share: f64,
+        reserved_bytes: u64,
+    ) -> Result<StagingQuota> {
+        let account = Account {
+            guaranteed_share,
+            min_reserved_bytes: reserved_bytes,
+            ..Account::default()
+        };
+        let mut accounts = self.accounts.lock();
+        let all = || accounts.by_id.values().chain([&account]);
+        let min_share = self.convert_to_share(all().map(|one| one.min_reserved_bytes).sum())
+            + all().map(|one| one.guaranteed_share).sum::<f64>();
+        if min_share > MAX_RESERVED_SHARE && !accounts.by_id.is_empty() {
+            return Err(AggregatorError::Config(format!(
+                "{} tasks need {:.0} more bytes than the memory budget leaves; raise memory_budget_bytes or staging.memory_bytes",
+                all().count(),
+                (min_share / MAX_RESERVED_SHARE - 1.0) * self.memory_bytes as f64
+            )));
+        }
+        let id = accounts.next_id;
+        accounts.next_id += 1;
+        accounts.by_id.insert(id, account);
+        Ok(StagingQuota {
+            budget: Arc::clone(self),
+            id,
+        })
+    }
+
+    /// Returns the share that reservations of `reserved_bytes` in all take.
+    fn convert_to_share(&self, reserved_bytes: u64) -> f64 {
+        reserved_bytes.saturating_sub(self.unused_bytes) as f64 / self.memory_bytes as f64
+    }
+}
+
+impl StagingQuota {
+    /// Returns the most that this task may hold now. It can be less than the task does hold.
+    pub fn compute_max_share(&self) -> f64 {
+        self.find_max_share(&self.budget.accounts.lock())
+    }
+
+    /// Records that the task holds `share`. Returns `false`, and changes nothing, if that is a rise above
+    /// [`Self::compute_max_share`].
+    pub fn try_set_share(&self, share: f64) -> bool {
+        let mut accounts = self.budget.accounts.lock();
+        let is_allowed =
+            share <= accounts.by_id[&self.id].used_share || share <= self.find_max_share(&accounts);
+        if is_allowed {
+            accounts.get_mut(self.id).used_share = share;
+        }
+        is_allowed
+    }
+
+    /// Whether the task holds at least the mean of the tasks that hold anything. The largest always does.
+    pub fn has_mean_share(&self) -> bool {
+        let accounts = self.budget.accounts.lock();
+        let own_share = accounts.by_id[&self.id].used_share;
+        let shares = accounts.by_id.values().map(|account| account.used_share);
+        let differences = shares
+            .filter(|&share| share > 0.0)
+            .map(|share| own_share - share);
+        differences.sum::<f64>() >= 0.0
+    }
+
+    /// Records the task's `touched_bytes`. Returns whether those of several tasks exceed the budget.
+    pub fn record_touched_bytes(&self, touched_bytes: u64) -> bool {
+        let mut accounts = self.budget.accounts.lock();
+        accounts.get_mut(self.id).touched_bytes = touched_bytes;
+        let total_bytes: u64 = accounts.by_id.values().map(|one| one.touched_bytes).sum();
+        let reserved_share = self.budget.convert_to_share(accounts.sum_reserved_bytes());
+        accounts.by_id.len() > 1
+            && total_bytes as f64 > (1.0 - reserved_share) * self.budget.memory_bytes as f64
+    }
+
+    /// Raises the open round's reservation to `byte_count`, if that leaves the other tasks room to do the same.
+    pub fn try_reserve(&self, byte_count: u64) -> bool {
+        let (budget, mut accounts) = (&self.budget, self.budget.accounts.lock());
+        let own = accounts.by_id[&self.id];
+        if byte_count > own.get_reserved_bytes() {
+            let guaranteed_share: f64 = accounts
+                .by_id
+                .values()
+                .map(|one| one.guaranteed_share)
+                .sum();
+            let other_bytes = accounts.sum_reserved_bytes() - own.get_reserved_bytes();
+            let free_bytes = (MAX_RESERVED_SHARE - guaranteed_share) * budget.memory_bytes as f64
+                + budget.unused_bytes as f64
+                - (other_bytes + own.min_reserved_bytes) as f64;
+            if (byte_count - own.min_reserved_bytes) as f64 > MAX_FREE_FRACTION * free_bytes {
+                return false;
+            }
+        }
+        accounts.get_mut(self.id).reserved_bytes[0] = byte_count.max(own.reserved_bytes[0]);
+        true
+    }
+
+    /// Call it when a round closes.
+    pub fn expire_reservations(&self) {
+        let mut accounts = self.budget.accounts.lock();
+        let reserved_bytes = &mut accounts.get_mut(self.id).reserved_bytes;
+        reserved_bytes.rotate_right(1);
+        reserved_bytes[0] = 0;
+    }
+
+    fn find_max_share(&self, accounts: &Accounts) -> f64 {
+        let others = accounts.by_id.iter().filter(|(id, _)| **id != self.id);
+        let other_share: f64 =
+            (others.map(|(_, other)| other.used_share.max(other.guaranteed_share))).sum();
+        let free_share =
+            1.0 - other_share - self.budget.convert_to_share(accounts.sum_reserved_bytes());
+        let fraction = match accounts.by_id.len() {
+            1 => 1.0,
+            _ => MAX_FREE_FRACTION,
+        };
+        (fraction * free_share).max(accounts.by_id[&self.id].guaranteed_share)
+    }
+}
+
+impl Drop for StagingQuota {
+    fn drop(&mut self) {
+        self.budget.accounts.lock().by_id.remove(&self.id);
+    }
+}
+
+impl Accounts {
+    fn get_mut(&mut self, id: u64) -> &mut Account {
+        (self.by_id.get_mut(&id)).expect("an account exists until its quota is dropped")
+    }
+
+    fn sum_reserved_bytes(&self) -> u64 {
+        self.by_id.values().map(Account::get_reserved_bytes).sum()
+    }
+}
+
+impl Account {
+    fn get_reserved_bytes(&self) -> u64 {
+        (self.reserved_bytes.into_iter()).fold(self.min_reserved_bytes, u64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOT_COUNT: usize = 1_000;
+
+    fn create_budget() -> Arc<StagingBudget> {
+        let config = StagingConfig {
+            memory_bytes: None,
+            resident_bytes: None,
+            spill_bytes: 0,
+            spill_directory: Default::default(),
+        };
+        StagingBudget::new(&config, SLOT_COUNT as u64, 0)
+    }
+
+    fn to_share(slot_count: usize) -> f64 {
+        slot_count as f64 / SLOT_COUNT as f64
+    }
+
+    /// Takes slots beyond `slot_count` until one is refused, and returns the new count.
+    fn fill_quota(quota: &StagingQuota, slot_count: usize) -> usize {
+        (slot_count..)
+            .find(|count| !quota.try_set_share(to_share(count + 1)))
+            .unwrap()
+    }
+
+    #[test]
+    fn a_busy_task_takes_most_of_the_budget_and_yields_to_another() {
+        let budget = create_budget();
+        let first = budget.open_quota(to_share(1), 0).unwrap();
+        assert_eq!(first.compute_max_share(), 1.0);
+        let second = budget.open_quota(to_share(1), 0).unwrap();
+        let mut counts = [fill_quota(&first, 0), fill_quota(&second, 0)];
+        assert_eq!(counts, [799, 160]);
+        assert!(first.has_mean_share() && !second.has_mean_share());
+
+        // Each task ends an upload, and starts as many as it may.
+        for _ in 0..SLOT_COUNT {
+            for (quota, count) in [&first, &second].into_iter().zip(&mut counts) {
+                assert!(quota.try_set_share(to_share(*count - 1)));
+                *count = fill_quota(quota, *count - 1);
+            }
+        }
+        assert!(
+            counts.iter().all(|count| (440..450).contains(count)),
+            "{counts:?}"
+        );
+        drop(second);
+        assert_eq!(fill_quota(&first, counts[0]), SLOT_COUNT);
+    }
+
+    #[test]
+    fn a_reservation_leaves_room_for_other_tasks_and_expires() {
+        let budget = create_budget();
+        let [first, second] = [0, 50].map(|bytes| budget.open_quota(0.0, bytes).unwrap());
+        let error = budget.open_quota(0.0, 701).err().unwrap().to_string();
+        assert!(error.contains("3 tasks need 1 more bytes"), "{error}");
+        assert!(!second.try_reserve(611) && second.try_reserve(609));
+        assert!(!first.try_reserve(113) && first.try_reserve(100));
+        assert_eq!(fill_quota(&first, 0), 232);
+        for _ in 0..RESERVED_ROUND_COUNT {
+            assert!(!first.try_reserve(500));
+            second.expire_reservations();
+        }
+        assert!(first.try_reserve(500));
+    }
 }

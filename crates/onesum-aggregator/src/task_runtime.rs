@@ -190,10 +190,10 @@ impl TaskRuntime {
     }
 
     pub fn build_router(&self, reporter: Arc<StatusReporter>) -> Router {
-        let memory_budget = self.task.memory_budget;
+        let task = self.task.clone();
         let submissions = Submissions {
             has_memory_for: Box::new(move |member_count, revoked_count| {
-                memory_budget.has_room_for(member_count, revoked_count)
+                task.reserve_members(member_count, revoked_count)
             }),
             has_models: self.task.has_models,
             view: self.view.clone(),
@@ -421,6 +421,7 @@ impl TaskRuntime {
 
     pub fn build_follower(&self) -> LedgerFollower {
         LedgerFollower {
+            feed: self.task.feed.clone(),
             stores: self.task.blobs.stores().clone(),
             ledger: self.task.ledger.clone(),
             trust: self.trust.clone(),
@@ -626,6 +627,7 @@ impl TaskRuntime {
 
     fn build_maintenance(&self) -> Maintenance {
         Maintenance {
+            feed: self.task.feed.clone(),
             lease: self.build_lease(Duty::Maintain),
             checkpoints: self.checkpoints.clone(),
             marks: self.marks.clone(),

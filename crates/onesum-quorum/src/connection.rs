@@ -7,11 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_enclave::message::{CallKind, Reply};
 use onesum_protocol::{Attestation, DecodeError, Digest, Document, MemberSet, RoundNumber};
+use onesum_runtime::SharedCall;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::joins::JoinLimiter;
+use crate::status::SharedStatus;
 use crate::{LinkError, ReplicaError, ReplicaLink};
 
 /// Bounds a request that runs in order. The slowest takes a sync of the replica's disk.
@@ -30,6 +32,15 @@ pub(crate) struct Connection {
     /// Held during each request of a feed, so that two feeds do not repeat each other's work.
     pub feed_lock: tokio::sync::Mutex<()>,
     pub observed: Mutex<Observations>,
+    pub shared: Arc<SharedObservations>,
+}
+
+/// What the clients of [`Quorum::add_task`](crate::Quorum::add_task) learn of a replica together.
+#[derive(Default)]
+pub(crate) struct SharedObservations {
+    /// The last state that the replica held as a member.
+    pub adopted_digest: Mutex<Option<Digest>>,
+    pub status: SharedCall<SharedStatus>,
 }
 
 /// What earlier replies showed. It only saves requests and chooses replicas, so it may be wrong.
@@ -38,8 +49,6 @@ pub(crate) struct Observations {
     pub peak_memory_bytes: Option<u64>,
     /// The boot nonce and the attestation in the last status.
     pub process: Option<(Digest, Attestation)>,
-    /// The last state that the replica held as a member.
-    pub adopted_digest: Option<Digest>,
     /// The members in its accumulators.
     pub progress: BTreeMap<RoundNumber, MemberSet>,
     pub needs_repair: bool,
@@ -55,9 +64,10 @@ pub(crate) struct Observations {
 }
 
 impl Connection {
-    pub fn new(link: Arc<dyn ReplicaLink>) -> Self {
+    pub fn new(link: Arc<dyn ReplicaLink>, shared: Arc<SharedObservations>) -> Self {
         Self {
             link,
+            shared,
             call_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
             feed_lock: Default::default(),
             observed: Mutex::default(),

@@ -94,18 +94,27 @@ impl Quorum {
     /// Charges each index whose member differs in `later`, whichever aggregator proposed the join.
     /// The states do not show whose the further joins between them were, so each index pays for those.
     pub(crate) fn record_joins(&self, earlier: &LogState, later: &LogState) {
-        let key_pairs = (0..).zip(earlier.ballot_keys.iter().zip(&later.ballot_keys));
-        let changes = Vec::from_iter(key_pairs.filter(|(_, (old, new))| old != new));
+        let changes = list_joined_indexes(earlier, later);
         let further_count = (later.epoch).saturating_sub(earlier.epoch + changes.len() as u64);
-        for (replica_index, _) in changes {
-            tracing::warn!(
-                replica_index,
-                epoch = later.epoch,
-                "a new process has joined as a replica; this is expected only after that replica lost its state or was replaced"
-            );
+        for replica_index in changes {
             (self.lock_observations(replica_index).join_limiter).record_joins(1 + further_count);
         }
     }
+}
+
+pub(crate) fn log_joins(earlier: &LogState, later: &LogState) {
+    for replica_index in list_joined_indexes(earlier, later) {
+        tracing::warn!(
+            replica_index,
+            epoch = later.epoch,
+            "a new process has joined as a replica; this is expected only after that replica lost its state or was replaced"
+        );
+    }
+}
+
+fn list_joined_indexes(earlier: &LogState, later: &LogState) -> Vec<u8> {
+    let key_pairs = (0..).zip(earlier.ballot_keys.iter().zip(&later.ballot_keys));
+    Vec::from_iter(key_pairs.filter_map(|(index, (old, new))| (old != new).then_some(index)))
 }
 
 pub(crate) fn to_offer(reply: log::Reply, replica_index: u8) -> Result<Offer, ReplicaError> {

@@ -204,12 +204,12 @@ impl Quorum {
                 if !sent.state.has_member(replica_index, *ballot_key) {
                     return Err(ReplicaError::NotMember);
                 }
-                self.lock_observations(replica_index).adopted_digest = Some(sent.state.digest());
+                *self.lock_adopted_digest(replica_index) = Some(sent.state.digest());
             }
             // The proposer would follow a recovery.
             (_, Err(log::Refusal::LaterState(later))) => self.accept_state(later)?,
             (_, Err(log::Refusal::OtherState)) => {
-                self.lock_observations(replica_index).adopted_digest = None;
+                *self.lock_adopted_digest(replica_index) = None;
             }
             _ => {}
         }
@@ -222,7 +222,7 @@ impl Quorum {
         let log::Request::AdoptState(sent) = &call.request else {
             return None;
         };
-        let adopted_digest = self.lock_observations(call.replica_index).adopted_digest?;
+        let adopted_digest = (*self.lock_adopted_digest(call.replica_index))?;
         (adopted_digest == sent.state.digest()).then_some(())?;
         Some(log::Reply::Adopted {
             ballot_key: (*sent

@@ -1,7 +1,7 @@
 //! The handle to the replicas.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use onesum_enclave::message::{Call, Reply, Request, count_required_peers};
@@ -37,11 +37,15 @@ pub(crate) struct Shared {
     /// Held during a decision, so that the commands of the clients of [`Quorum::with_trust`] do not
     /// compete. It has the last state that one of them decided.
     pub decision_lock: DecisionLock,
+    /// This client and those of [`Quorum::add_task`].
+    pub task_clients: TaskClients,
     pub seed_shares: Mutex<Option<SeedShares>>,
     pub feeder_wakeups: watch::Sender<()>,
     pub batch_cache: BatchCache,
     pub balancer: Balancer,
 }
+
+type TaskClients = Arc<Mutex<Vec<Weak<Shared>>>>;
 
 type DecisionLock = Arc<tokio::sync::Mutex<Option<VerifiedState>>>;
 
@@ -54,18 +58,24 @@ impl Quorum {
 
     /// Uses `links`, by replica index. A replica of the roster without a link is unreachable.
     pub fn with_links(trust: Trust, links: impl IntoIterator<Item = Arc<dyn ReplicaLink>>) -> Self {
-        Self::with_lock(trust, links, DecisionLock::default())
+        let mut links = Vec::from_iter(links);
+        let max_count = ReplicaSet::FourOfSix.replica_count().into();
+        links.resize_with(max_count, || Arc::new(MissingLink));
+        let connections = links
+            .into_iter()
+            .map(|link| Connection::new(link, Arc::default()));
+        Self::with_connections(trust, connections.collect(), Arc::default(), Arc::default())
     }
 
-    fn with_lock(
+    fn with_connections(
         trust: Trust,
-        links: impl IntoIterator<Item = Arc<dyn ReplicaLink>>,
+        connections: Vec<Connection>,
         decision_lock: DecisionLock,
+        task_clients: TaskClients,
     ) -> Self {
-        let mut connections = Vec::from_iter(links.into_iter().map(Connection::new));
-        let max_count = ReplicaSet::FourOfSix.replica_count().into();
-        connections.resize_with(max_count, || Connection::new(Arc::new(MissingLink)));
-        Self(Arc::new(Shared {
+        let client = Self(Arc::new(Shared {
+            balancer: Balancer::new(connections.len()),
+            task_clients,
             task_id: trust.task.id(),
             deployment_id: trust.task.deployment_id(),
             trust: Mutex::new(Arc::new(trust)),
@@ -75,16 +85,43 @@ impl Quorum {
             seed_shares: Mutex::default(),
             feeder_wakeups: watch::Sender::default(),
             batch_cache: BatchCache::default(),
-            balancer: Balancer::new(max_count),
-        }))
+        }));
+        let mut clients = client.0.task_clients.lock();
+        clients.retain(|other| other.strong_count() > 0);
+        clients.push(Arc::downgrade(&client.0));
+        drop(clients);
+        client
     }
 
     /// Returns a new client of the same replicas, which is bound to the task and the history of `trust`.
     #[must_use]
     pub fn with_trust(&self, trust: Trust) -> Self {
-        let connections = self.0.connections.iter();
-        let links = connections.map(|connection| Arc::clone(&connection.link));
-        Self::with_lock(trust, links, Arc::clone(&self.0.decision_lock))
+        let connections = (self.0.connections.iter())
+            .map(|connection| Connection::new(connection.link.clone(), Arc::default()));
+        let decision_lock = self.0.decision_lock.clone();
+        Self::with_connections(trust, connections.collect(), decision_lock, Arc::default())
+    }
+
+    /// Like [`Self::with_trust`], for another task of the same process. The clients pass each verified state
+    /// to each other, and share their status requests, so the replicas' load does not grow with their number.
+    #[must_use]
+    pub fn add_task(&self, trust: Trust) -> Self {
+        let connections = (self.0.connections.iter())
+            .map(|connection| Connection::new(connection.link.clone(), connection.shared.clone()));
+        let (lock, clients) = (self.0.decision_lock.clone(), self.0.task_clients.clone());
+        let client = Self::with_connections(trust, connections.collect(), lock, clients);
+        if let Some(state) = self.get_state() {
+            let _ignored_if_of_another_history = client.store_state(state);
+        }
+        client
+    }
+
+    /// Lists the other clients of [`Self::add_task`].
+    pub(crate) fn list_task_clients(&self) -> Vec<Self> {
+        let clients = self.0.task_clients.lock();
+        let others =
+            (clients.iter().filter_map(Weak::upgrade)).filter(|one| !Arc::ptr_eq(one, &self.0));
+        others.map(Self).collect()
     }
 
     /// The size and the quorum of the latest known roster.
@@ -122,6 +159,11 @@ impl Quorum {
     pub(crate) fn lock_observations(&self, replica_index: u8) -> MutexGuard<'_, Observations> {
         let connection = &self.0.connections[usize::from(replica_index)];
         connection.observed.lock()
+    }
+
+    pub(crate) fn lock_adopted_digest(&self, replica_index: u8) -> MutexGuard<'_, Option<Digest>> {
+        let connection = &self.0.connections[usize::from(replica_index)];
+        connection.shared.adopted_digest.lock()
     }
 
     /// Sends one request, whichever state the replica holds.

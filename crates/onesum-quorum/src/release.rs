@@ -10,7 +10,7 @@ use onesum_runtime::{run_blocking, unwrap_joined};
 use tokio::task::JoinSet;
 
 use crate::feed::ClosedRound;
-use crate::gather::gather_matching;
+use crate::gather::{gather_matching, gather_replies};
 use crate::proposer::Step;
 use crate::{BatchSource, Quorum, QuorumError, ReplicaError, SharedMembers};
 
@@ -145,7 +145,13 @@ impl Quorum {
         let indexes = self
             .list_replicas()
             .filter(|&index| index < round.seed_count());
-        let (release, _) = gather_matching(indexes, PAIR_SIZE, describe_release).await?;
+        let (release, _) = gather_matching(indexes.clone(), PAIR_SIZE, describe_release).await?;
+        if state.state().tasks.len() > 1 {
+            // A voter that is fed during the decision would delay those of all other tasks.
+            let feed_replica = |index| self.feed_closed_round(index, closed_round, None);
+            let _vote_reports_failure =
+                gather_replies(indexes, round.quorum_size(), feed_replica).await;
+        }
         Ok(Step::Propose(Command::Release {
             task_id,
             round: number,

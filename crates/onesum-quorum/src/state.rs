@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::gather::{ask_replicas, gather_replies};
+use crate::joins::log_joins;
 use crate::{Quorum, QuorumError, ReplicaError};
 
 /// Bounds the search for a first state while no replica that answers has one.
@@ -185,8 +186,7 @@ impl Quorum {
             match self.send_log_request(replica_index, request).await {
                 Ok(log::Reply::Adopted { ballot_key, .. }) => {
                     let is_member = state.state().has_member(replica_index, ballot_key);
-                    self.lock_observations(replica_index).adopted_digest =
-                        is_member.then(|| state.digest());
+                    *self.lock_adopted_digest(replica_index) = is_member.then(|| state.digest());
                     return Ok((state, is_member));
                 }
                 Ok(_) => return Err(ReplicaError::from_unexpected_reply()),
@@ -224,6 +224,20 @@ impl Quorum {
 
     /// Keeps `state` if it is the latest. Fails unless it is of this client's history.
     pub(crate) fn keep_state(&self, state: VerifiedState) -> Result<(), ReplicaError> {
+        let earlier = self.get_state();
+        if self.store_state(state.clone())? {
+            if let Some(earlier) = earlier {
+                log_joins(earlier.state(), state.state());
+            }
+            for client in self.list_task_clients() {
+                let _ignored_if_of_another_history = client.store_state(state.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::keep_state`], for this client alone. Returns whether `state` is new to it.
+    pub(crate) fn store_state(&self, state: VerifiedState) -> Result<bool, ReplicaError> {
         let mut trust = self.0.trust.lock();
         let (links, held_links) = (state.chain().links(), trust.task.links());
         let advance_trust = || {
@@ -247,7 +261,7 @@ impl Quorum {
         if (links.len(), policy_version) > (held_links.len(), trust.policy_version()) {
             *trust = Arc::new(advance_trust()?);
         }
-        self.0.state.send_if_modified(|held| {
+        Ok(self.0.state.send_if_modified(|held| {
             if let Some(held) = held {
                 if !state.state().is_later_than(held.state()) {
                     return false;
@@ -256,8 +270,7 @@ impl Quorum {
             }
             *held = Some(state);
             true
-        });
-        Ok(())
+        }))
     }
 
     /// Reads the replica's state, of any history. It changes nothing.

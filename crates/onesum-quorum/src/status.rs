@@ -1,12 +1,14 @@
 //! Fetches and verifies what the replicas report about themselves.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{
-    LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Watermark,
+    EpochId, LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Watermark,
 };
-use onesum_protocol::{Digest, RoundNumber, Signed, generate_secret};
+use onesum_log::VerifiedState;
+use onesum_protocol::{Digest, RoundNumber, Signed, TaskId, generate_secret};
 use tokio::time::{Instant, timeout};
 
 use crate::gather::{gather_replies, require_replica};
@@ -15,6 +17,21 @@ use crate::{LinkError, Quorum, QuorumError, ReplicaError};
 
 /// Bounds a probe, which unlike most calls waits for every replica.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Each further task adds this to the shortest time between two status requests to one replica.
+const STATUS_INTERVAL_PER_TASK: Duration = Duration::from_millis(1);
+
+/// Each further task adds this to the age of the statuses that a periodic probe accepts.
+const STATUS_AGE_PER_TASK: Duration = Duration::from_millis(20);
+
+/// The result of one client's [`Quorum::fetch_member_status`].
+#[derive(Clone)]
+pub(crate) struct SharedStatus {
+    task_id: TaskId,
+    reply: Result<Arc<StatusReply>, ReplicaError>,
+    round_trip: Duration,
+    peak_memory_bytes: Option<u64>,
+}
 
 /// What a member that has caught up reports about itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,8 +58,17 @@ impl Quorum {
     /// Reports on every replica, and waits two seconds for a silent one. It also gives each the latest state, lets an empty
     /// one join, and catches up one that restarted, so call it periodically.
     pub async fn probe_replicas(&self) -> Vec<Result<ReplicaState, ReplicaError>> {
+        self.probe_replicas_since(Instant::now()).await
+    }
+
+    /// Like [`Self::probe_replicas`], but takes the statuses that another task has recently requested, after `since`.
+    pub async fn probe_replicas_since(
+        &self,
+        since: Instant,
+    ) -> Vec<Result<ReplicaState, ReplicaError>> {
+        let since = since.max(Instant::now() - STATUS_AGE_PER_TASK * self.count_other_tasks());
         let probe_replica = |index| async move {
-            let probe = timeout(PROBE_TIMEOUT, self.probe_replica(index)).await;
+            let probe = timeout(PROBE_TIMEOUT, self.probe_replica(index, since)).await;
             probe.unwrap_or_else(|_| {
                 Err(LinkError(format!("not ready within {PROBE_TIMEOUT:?}")).into())
             })
@@ -87,32 +113,89 @@ impl Quorum {
         &self,
         replica_index: u8,
     ) -> Result<ReplicaState, ReplicaError> {
-        let challenge = Digest(*generate_secret());
-        let mut reply = self.fetch_member_status(replica_index, challenge).await?;
+        self.fetch_state_since(replica_index, Instant::now()).await
+    }
+
+    async fn fetch_state_since(
+        &self,
+        replica_index: u8,
+        since: Instant,
+    ) -> Result<ReplicaState, ReplicaError> {
+        let mut reply = self.fetch_shared_status(replica_index, since).await?;
         if reply.status.statement.role != Role::Voter {
             self.catch_up(replica_index, reply.boot_nonce, |_| true)
                 .await?;
-            reply = self.fetch_member_status(replica_index, challenge).await?;
+            reply = self.fetch_own_status(replica_index).await?;
         }
-        let mut status = reply.status.statement;
+        let status = &reply.status.statement;
         let (Role::Voter, Some(position)) = (status.role, status.position) else {
             return Err(Refusal::NotCaughtUp.into());
         };
-        let task = (status.tasks.remove(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
+        let task = (status.tasks.get(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
         Ok(ReplicaState {
             epoch: position.epoch.number,
             next_round: task.next_round,
             holds_release: task.has_release,
-            watermarks: task.watermarks,
-            ledger_mark: status.ledger_marks.remove(&self.0.task_id),
+            watermarks: task.watermarks.clone(),
+            ledger_mark: status.ledger_marks.get(&self.0.task_id).cloned(),
             peak_memory_bytes: self.lock_observations(replica_index).peak_memory_bytes,
             unconfirmed_start: task.unconfirmed_start,
             needs_repair: task.needs_repair,
         })
     }
 
-    /// Returns a status that a member signed for `challenge`, in the latest state that was known when
-    /// it was requested, or in a later one. A replica that holds another state first exchanges it.
+    /// Like [`Self::fetch_own_status`], but any task of the process may have requested it, after `since`.
+    async fn fetch_shared_status(
+        &self,
+        replica_index: u8,
+        since: Instant,
+    ) -> Result<Arc<StatusReply>, ReplicaError> {
+        let fetch_status = async {
+            let reply = self.fetch_own_status(replica_index).await;
+            let observed = self.lock_observations(replica_index);
+            SharedStatus {
+                task_id: self.0.task_id,
+                reply,
+                round_trip: observed.round_trip,
+                peak_memory_bytes: observed.peak_memory_bytes,
+            }
+        };
+        let connection = &self.0.connections[usize::from(replica_index)];
+        let min_interval = STATUS_INTERVAL_PER_TASK * self.count_other_tasks();
+        let (_, shared) = (connection
+            .shared
+            .status
+            .call_since(since, min_interval, fetch_status))
+        .await;
+        let is_current = |reply: &StatusReply| {
+            (self.get_state())
+                .is_some_and(|state| self.agrees_on_task(&reply.status.statement, &state))
+        };
+        match shared.reply {
+            reply if shared.task_id == self.0.task_id => reply,
+            Err(error @ ReplicaError::Link(_)) => Err(error),
+            // The other client has verified it under the same members.
+            Ok(reply) if is_current(&reply) => {
+                self.record_process(replica_index, &reply, shared.round_trip);
+                self.record_repair_need(replica_index, &reply.status.statement);
+                self.lock_observations(replica_index).peak_memory_bytes = shared.peak_memory_bytes;
+                Ok(reply)
+            }
+            _ => self.fetch_own_status(replica_index).await,
+        }
+    }
+
+    async fn fetch_own_status(&self, replica_index: u8) -> Result<Arc<StatusReply>, ReplicaError> {
+        let challenge = Digest(*generate_secret());
+        Ok(self
+            .fetch_member_status(replica_index, challenge)
+            .await?
+            .into())
+    }
+
+    /// Returns a status that a member signed for `challenge`. Its epoch and its round of this task are those of the
+    /// latest state that was known when it was requested, or of a later one. A replica that holds another state
+    /// exchanges it.
     pub(crate) async fn fetch_member_status(
         &self,
         replica_index: u8,
@@ -124,9 +207,13 @@ impl Quorum {
             let status = &reply.status.statement;
             let held_digest = status.position.map(|position| position.state_digest);
             let mut states = self.get_state().into_iter().chain([earlier]);
-            let Some(state) = states.find(|state| Some(state.digest()) == held_digest) else {
-                self.adopt_latest_state(replica_index).await?;
-                continue;
+            let state = match states.find(|state| Some(state.digest()) == held_digest) {
+                Some(state) => state,
+                // Other tasks' decisions may change the state faster than a status follows an exchange.
+                None => match self.adopt_latest_state(replica_index).await? {
+                    (state, true) if self.agrees_on_task(status, &state) => state,
+                    _ => continue,
+                },
             };
             if Status::verify(&reply.status, state.state(), challenge).is_none() {
                 return Err(match status.role {
@@ -134,23 +221,35 @@ impl Quorum {
                     _ => ReplicaError::NotMember,
                 });
             }
-            let task_id = self.0.task_id;
-            let expected = (state.state().tasks.get(&task_id))
-                .map(|task| (task.next_round, task.release.is_some()));
-            let reported =
-                (status.tasks.get(&task_id)).map(|task| (task.next_round, task.has_release));
-            if reported != expected {
+            if !self.agrees_on_task(status, &state) {
                 return Err(ReplicaError::from_invalid(
                     "its status contradicts its state",
                 ));
             }
-            let mut observed = self.lock_observations(replica_index);
-            observed.adopted_digest = held_digest;
-            observed.needs_repair =
-                (status.tasks.get(&self.0.task_id)).is_some_and(|task| task.needs_repair);
+            *self.lock_adopted_digest(replica_index) = Some(state.digest());
+            self.record_repair_need(replica_index, status);
             return Ok(reply);
         }
         Err(ReplicaError::from_invalid("its state keeps changing"))
+    }
+
+    /// Whether `status` has the epoch of `state`, and the same progress of this client's task.
+    fn agrees_on_task(&self, status: &Status, state: &VerifiedState) -> bool {
+        let (task_id, state) = (self.0.task_id, state.state());
+        let expected =
+            (state.tasks.get(&task_id)).map(|task| (task.next_round, task.release.is_some()));
+        let reported = (status.tasks.get(&task_id)).map(|task| (task.next_round, task.has_release));
+        reported == expected
+            && status.position.map(|position| position.epoch) == Some(EpochId::from_state(state))
+    }
+
+    fn record_repair_need(&self, replica_index: u8, status: &Status) {
+        self.lock_observations(replica_index).needs_repair =
+            (status.tasks.get(&self.0.task_id)).is_some_and(|task| task.needs_repair);
+    }
+
+    fn count_other_tasks(&self) -> u32 {
+        self.list_task_clients().len() as u32
     }
 
     /// Returns a status that an attested process signed for `challenge`, in any role.
@@ -171,19 +270,26 @@ impl Quorum {
         (platform_keys.get(usize::from(replica_index)))
             .and_then(|&platform_key| reply.verify(platform_key, challenge))
             .ok_or_else(|| ReplicaError::from_invalid("its status is stale or not authentic"))?;
+        self.record_process(replica_index, &reply, sent_at.elapsed());
+        Ok(*reply)
+    }
 
+    fn record_process(&self, replica_index: u8, reply: &StatusReply, round_trip: Duration) {
         let mut observed = self.lock_observations(replica_index);
-        observed.round_trip = sent_at.elapsed();
+        observed.round_trip = round_trip;
         let process = Some((reply.boot_nonce, reply.attestation.statement));
         if std::mem::replace(&mut observed.process, process) != process {
             observed.progress.clear();
             observed.withheld_key_at = None;
         }
-        Ok(*reply)
     }
 
-    async fn probe_replica(&self, replica_index: u8) -> Result<ReplicaState, ReplicaError> {
-        match self.fetch_replica_state(replica_index).await {
+    async fn probe_replica(
+        &self,
+        replica_index: u8,
+        since: Instant,
+    ) -> Result<ReplicaState, ReplicaError> {
+        match self.fetch_state_since(replica_index, since).await {
             Err(ReplicaError::NotMember) => {
                 self.join_replica(replica_index).await?;
                 self.fetch_replica_state(replica_index).await

@@ -1,9 +1,13 @@
-//! Runs file I/O and CPU-heavy work outside Tokio's worker threads.
+//! Runs file I/O and CPU-heavy work outside Tokio's worker threads, and shares remote calls among callers.
 //!
 //! Code that the deterministic simulation runs must use [`run_blocking`], not `spawn_blocking`:
 //! a result from another thread arrives in an order that the seed does not determine.
 
+mod shared_call;
+
 use tokio::task::JoinError;
+
+pub use crate::shared_call::SharedCall;
 
 #[cfg(feature = "simulation")]
 thread_local! {

@@ -9,11 +9,8 @@ mod validation;
 #[cfg(test)]
 pub(crate) use admission::MIN_WINDOW_SIZE;
 pub(crate) use admission::{Admission, Load};
-pub(crate) use staging::{
-    CHUNK_SIZE, SpillFile, Staging, StagingQuota, compute_max_upload_size, compute_slot_overhead,
-    compute_slot_size,
-};
 #[cfg(test)]
-pub(crate) use staging::{StagedBody, StagingError};
+pub(crate) use staging::{CHUNK_SIZE, StagedBody, StagingError, compute_slot_overhead};
+pub(crate) use staging::{SpillFile, Staging, compute_max_upload_size, compute_slot_size};
 pub(crate) use submission::{RequestExtent, Submissions};
 pub(crate) use validation::Validation;

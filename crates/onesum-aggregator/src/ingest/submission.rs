@@ -312,7 +312,12 @@ impl Submissions {
         if self.staging.has_open_upload(round, device_id) {
             return Ok(None);
         }
-        let result = (self.admission).try_admit(device_id, self.staging.measure_usage().slot_count);
+        // Congestion is the fault of the tasks that upload most, so only they are refused for it.
+        let upload_count = match self.staging.get_quota().has_mean_share() {
+            true => self.staging.measure_usage().slot_count,
+            false => 0,
+        };
+        let result = self.admission.try_admit(device_id, upload_count);
         result.map_err(|overload| {
             self.staging.record_refusal();
             self.refuse_upload(round, device_id, overload)

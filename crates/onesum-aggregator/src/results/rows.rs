@@ -21,7 +21,7 @@ const CACHED_INDEX_COUNT: u64 = 16;
 const MAX_PART_SIZE: usize = 128 << 10;
 
 /// The most parts in memory, for reads and for replies that are being sent.
-const MAX_LOADED_PART_COUNT: usize = 64;
+pub(crate) const MAX_LOADED_PART_COUNT: usize = 64;
 
 pub(crate) const MAX_LOADED_ROW_BYTES: u64 = (MAX_PART_SIZE * MAX_LOADED_PART_COUNT) as u64;
 

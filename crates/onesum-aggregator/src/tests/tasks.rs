@@ -158,7 +158,7 @@ async fn a_task_takes_its_staging_quota_from_the_others_until_it_stops() {
     let get_capacity = || first_runtime.task.staging.slot_count();
     let full_capacity = get_capacity();
     let second_node = start_task(&first_node, "second", &second).await;
-    assert!(get_capacity().abs_diff(full_capacity / 2) <= 2);
+    assert!((full_capacity / 2..full_capacity * 4 / 5).contains(&get_capacity()));
     let phone = second.fill_round(&second_node, 1).await.remove(0);
 
     let third = create_later_task(&first, "third", 2).await;
@@ -182,7 +182,10 @@ async fn a_task_takes_its_staging_quota_from_the_others_until_it_stops() {
 
     assert!(!first_node.tasks.stop_task(first.trust().task.id()));
     assert!(first_node.tasks.stop_task(second.trust().task.id()));
-    assert_eq!(get_capacity(), full_capacity);
+    wait_until_async("the quota is returned", async || {
+        get_capacity() == full_capacity
+    })
+    .await;
     assert_eq!(
         get_code(second_node.upload(&phone).await),
         Some(ErrorCode::NotFound)

@@ -12,6 +12,7 @@ use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position, StoreSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::feed::TaskFeed;
 use super::links::LedgerTrust;
 use super::mirror::{MIRRORED_PREFIXES, Mirror};
 use super::view::LedgerView;
@@ -34,6 +35,8 @@ const MAX_DELIVERY_TIME: Duration = Duration::from_secs(600);
 pub struct LedgerFollower {
     /// The ledger to follow.
     pub ledger: Arc<dyn Ledger>,
+    /// The commits and the position of `ledger`.
+    pub feed: Arc<TaskFeed>,
     /// It gets each chain before the view does.
     pub trust: LedgerTrust,
     /// It gets each map before the view does.
@@ -92,7 +95,7 @@ impl LedgerFollower {
     async fn apply_commits(&self, mirror: &mut Mirror<'_>, progress: &WatchProgress) -> Result<()> {
         loop {
             let (opened_at, mut stalls) = (Instant::now(), progress.stalls.subscribe());
-            let mut commits = self.ledger.watch(progress.get_position());
+            let mut commits = self.feed.watch(progress.get_position());
             loop {
                 let next = tokio::select! {
                     biased;
@@ -122,30 +125,43 @@ impl LedgerFollower {
     }
 
     async fn serve_reads(&self, progress: &WatchProgress) -> Result<()> {
+        // No read serves twice, and none that began before the snapshot ended.
+        let mut attempted_at = Instant::now();
         loop {
-            self.view.wait_for_read_request().await;
-            let read_at = Instant::now();
-            match self.reach_current_position(progress).await {
-                Ok(()) => self.view.confirm_head(read_at),
+            let since = self.view.wait_for_read_request().await.max(attempted_at);
+            let started_at = Instant::now();
+            let result = self.reach_current_position(progress, since).await;
+            attempted_at = *result.as_ref().unwrap_or(&Instant::now());
+            match result {
+                Ok(read_at) => self.view.confirm_head(read_at),
                 Err(error @ LedgerError::PositionLost) => return Err(error.into()),
                 Err(error) => self.handle_failure(error.into()).await?,
             }
-            sleep_until(read_at + MIN_READ_INTERVAL).await;
+            sleep_until(started_at + MIN_READ_INTERVAL).await;
         }
     }
 
-    /// Reads the ledger's position, and waits until the view has been at it.
-    async fn reach_current_position(&self, progress: &WatchProgress) -> Result<(), LedgerError> {
+    /// Reads the ledger's position after `since`, and waits until the view has been at it. Returns the start
+    /// of that read.
+    async fn reach_current_position(
+        &self,
+        progress: &WatchProgress,
+        since: Instant,
+    ) -> Result<Instant, LedgerError> {
         // An intact ledger is at least where the view is now.
         (progress.positions).send_modify(|positions| drop(positions.drain(..positions.len() - 1)));
-        let read_at = Instant::now();
-        let target = self.ledger.read_snapshot(&[]).await?.position;
-        let mut stall_timeout = MIN_STALL_TIMEOUT + read_at.elapsed();
+        let (started_at, min_version) = (Instant::now(), progress.get_position().version);
+        let (mut read_at, mut target) = self.feed.read_position(since).await?;
+        if read_at <= started_at && target.version < min_version {
+            // Another task's read may precede the view, and so cannot show a restore.
+            (read_at, target) = self.feed.read_position(Instant::now()).await?;
+        }
+        let mut stall_timeout = MIN_STALL_TIMEOUT + started_at.elapsed();
         let mut positions = progress.positions.subscribe();
         loop {
             let is_target = |position: &Position| position.commit_id == target.commit_id;
             if positions.borrow_and_update().iter().rev().any(is_target) {
-                return Ok(());
+                return Ok(read_at);
             }
             if progress.get_position().version >= target.version {
                 return Err(LedgerError::PositionLost);

@@ -4,6 +4,7 @@ mod deadline;
 mod decision_records;
 mod decisions;
 mod epochs;
+mod feed;
 mod follower;
 #[cfg(test)]
 mod format_tests;
@@ -39,6 +40,7 @@ pub use decisions::{
 };
 pub(crate) use epochs::build_halt;
 pub use epochs::{build_ledger_start, build_witness, open_later_task, put_migrated_start};
+pub use feed::{LedgerFeed, TaskFeed};
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub(crate) use head::require_unchanged;

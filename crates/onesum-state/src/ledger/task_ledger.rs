@@ -16,11 +16,13 @@ use onesum_storage::{
 
 use super::keys::SHARED_PREFIXES;
 
+const LATER_TASK_PREFIX: &str = "tasks/";
+
 /// Returns what precedes the ledger keys and blob directories of every task but the first.
 ///
 /// A segment of a blob's directory is too short for the whole id, so it has the first 128 bits.
 pub fn build_task_prefix(task_id: TaskId) -> String {
-    format!("tasks/{:.32}/", task_id.to_string())
+    format!("{LATER_TASK_PREFIX}{:.32}/", task_id.to_string())
 }
 
 /// The records of one task and those of its deployment, under the keys that the first task uses.
@@ -45,10 +47,7 @@ impl TaskLedger {
 
     /// Returns `None` for a key of another task.
     fn remove_prefix(&self, key: String) -> Option<String> {
-        match key.strip_prefix(&self.prefix) {
-            Some(key) => Some(key.to_owned()),
-            None => is_shared(&key).then_some(key),
-        }
+        find_task_key(&self.prefix, &key).map(str::to_owned)
     }
 
     fn convert_record(&self, record: Record) -> Option<Record> {
@@ -63,6 +62,14 @@ impl TaskLedger {
         (shared.map(|shared| shared.to_string()))
             .chain([self.add_prefix(prefix)])
             .collect()
+    }
+}
+
+/// Returns `stored_key` as the task with `task_prefix` spells it, unless it is another task's.
+pub(super) fn find_task_key<'a>(task_prefix: &str, stored_key: &'a str) -> Option<&'a str> {
+    match stored_key.starts_with(LATER_TASK_PREFIX) {
+        true => (stored_key.strip_prefix(task_prefix)).filter(|_| !task_prefix.is_empty()),
+        false => (task_prefix.is_empty() || is_shared(stored_key)).then_some(stored_key),
     }
 }
 

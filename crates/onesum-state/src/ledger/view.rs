@@ -154,7 +154,8 @@ impl LedgerView {
     pub async fn refresh_if_older(&self, max_age: Duration) -> Result<Arc<Head>> {
         match self.head().filter(|head| head.read_at.elapsed() < max_age) {
             Some(head) => Ok(head),
-            None => self.refresh().await,
+            // Another task's recent read may then serve.
+            None => self.read_since(Instant::now() - max_age / 2).await,
         }
     }
 
@@ -203,16 +204,17 @@ impl LedgerView {
 
 /// The follower's side.
 impl LedgerView {
-    /// Returns once a read that begins now would serve a caller of [`Self::read_since`].
-    pub(crate) async fn wait_for_read_request(&self) {
+    /// Returns once a read that begins now would serve a caller of [`Self::read_since`], with that caller's time.
+    pub(crate) async fn wait_for_read_request(&self) -> Instant {
         let read_at = self.head().map(|head| head.read_at);
         let mut requests = self.read_request.subscribe();
         let request = requests.wait_for(|&time| time.is_some() && time >= read_at);
-        let time = request.await.ok().and_then(|time| *time);
+        let time = (request.await.ok().and_then(|time| *time)).unwrap_or_else(Instant::now);
         // The clock may not have advanced since the request.
-        if let Some(time) = time.filter(|&time| time >= Instant::now()) {
+        if time >= Instant::now() {
             sleep_until(time + Duration::from_nanos(1)).await;
         }
+        time
     }
 
     pub(crate) fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {

@@ -41,7 +41,7 @@ pub(super) struct StoreClient {
     slow_until: Mutex<Instant>,
     /// The latest failure of a write other than the health check's.
     write_error: Mutex<Option<BackendError>>,
-    background_budget: Arc<Semaphore>,
+    pub background_budget: Arc<Semaphore>,
     pub silence: SilenceTracker,
     /// Each write in flight holds its blob's lock for reading.
     write_locks: Mutex<HashMap<BlobName, Weak<RwLock<()>>>>,

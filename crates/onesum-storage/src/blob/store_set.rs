@@ -2,10 +2,12 @@
 //!
 //! Every store holds checkpoints. Those of the archive also hold results and certificates.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
 
 use super::hedge::HedgeDelay;
 use super::prefix::PrefixedBackend;
@@ -33,12 +35,16 @@ pub struct StoreOptions {
     pub wrap_backend: Option<Arc<WrapBackend>>,
 }
 
+/// The sets of [`StoreSet::with_prefix`] share each store's budget for unfinished writes.
+type BackgroundBudgets = Arc<Mutex<BTreeMap<StoreId, Arc<Semaphore>>>>;
+
 struct Shared {
     opener: VolumeOpener,
     options: StoreOptions,
     skips_silent_stores: AtomicBool,
     list: RwLock<Option<Arc<StoreList>>>,
     hedge_delay: HedgeDelay,
+    background_budgets: BackgroundBudgets,
 }
 
 impl Default for StoreOptions {
@@ -54,7 +60,16 @@ impl Default for StoreOptions {
 impl StoreSet {
     /// Returns a set without stores. Its calls fail with [`BlobError::NoMap`] until [`Self::apply_map`].
     pub fn new(opener: VolumeOpener, options: StoreOptions) -> Self {
+        Self::with_budgets(opener, options, BackgroundBudgets::default())
+    }
+
+    fn with_budgets(
+        opener: VolumeOpener,
+        options: StoreOptions,
+        background_budgets: BackgroundBudgets,
+    ) -> Self {
         Self(Arc::new(Shared {
+            background_budgets,
             opener,
             options,
             skips_silent_stores: AtomicBool::new(false),
@@ -109,7 +124,11 @@ impl StoreSet {
             wrap_backend: Some(Arc::new(wrap_backend)),
             ..self.0.options.clone()
         };
-        Self::new(self.0.opener.clone(), options)
+        Self::with_budgets(
+            self.0.opener.clone(),
+            options,
+            self.0.background_budgets.clone(),
+        )
     }
 
     /// Makes the stores those of `map`, unless a later version of the same cluster's map was applied.
@@ -205,7 +224,13 @@ impl StoreSet {
         if let Some(wrap_backend) = &self.0.options.wrap_backend {
             backend = wrap_backend(id, backend);
         }
-        let client = StoreClient::new(id, store.address.to_string(), store.zone.clone(), backend);
+        let mut client =
+            StoreClient::new(id, store.address.to_string(), store.zone.clone(), backend);
+        let mut budgets = self.0.background_budgets.lock();
+        client.background_budget = budgets
+            .entry(id)
+            .or_insert(client.background_budget)
+            .clone();
         let is_skipped = self.0.skips_silent_stores.load(Ordering::Relaxed);
         (client.silence.is_enabled).store(is_skipped, Ordering::Relaxed);
         Arc::new(client)

@@ -54,9 +54,9 @@ impl Slabs {
         }
     }
 
-    /// Changes the bounds. Memory above them is returned at the end of a period in which it is free.
-    pub fn set_bounds(&mut self, min_chunk_count: usize, max_chunk_count: usize) {
-        (self.min_chunk_count, self.max_chunk_count) = (min_chunk_count, max_chunk_count);
+    /// Counts the allocated chunks that an upload or a prefault has probably made resident.
+    pub fn count_touched_bytes(&self) -> usize {
+        self.chunk_count.min(self.count_expected_chunks()) * self.chunk_size
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
@@ -120,6 +120,12 @@ impl Slabs {
             .chunk_count
             .min(needed_count.next_multiple_of(self.count_chunks_per_slab()));
         self.free_chunks.split_off(&self.chunk_count)
+    }
+
+    /// Like [`Self::remove_unused_slabs`], but keeps nothing for the load of recent periods.
+    pub fn remove_free_slabs(&mut self) -> impl Sized + use<> {
+        self.high_water_marks.fill(0);
+        self.remove_unused_slabs()
     }
 
     fn count_expected_chunks(&self) -> usize {

@@ -20,7 +20,8 @@ use super::{
     CHUNK_SIZE, StagedBody, Staging, StagingError, compute_max_upload_size, compute_slot_overhead,
 };
 use crate::config::StagingConfig;
-use crate::ingest::{SpillFile, StagingQuota};
+use crate::ingest::SpillFile;
+use crate::staging_quotas::StagingBudget;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
 const SEED_COUNT: u64 = 100;
@@ -118,7 +119,8 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
         };
         let staging = Staging::new(
             SpillFile::create_shared(&config).unwrap(),
-            StagingQuota::new(&config, memory_bytes, 1.0),
+            &StagingBudget::new(&config, memory_bytes, 0),
+            0,
             task,
         )
         .unwrap();

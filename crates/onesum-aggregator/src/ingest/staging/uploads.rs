@@ -14,11 +14,12 @@ use tokio::time::timeout;
 use super::body::PartialBody;
 use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
-use super::pool::{ChunkPool, Slot, StagingQuota, Usage};
+use super::pool::{ChunkPool, Slot, Usage};
 use super::spill::SpillFile;
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use super::waiting::{UploadKey, WaitingDevices};
 use crate::error::Result;
+use crate::staging_quotas::{StagingBudget, StagingQuota};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -56,8 +57,14 @@ enum DeviceState {
 }
 
 impl Staging {
-    pub fn new(spill_file: Arc<SpillFile>, quota: StagingQuota, task: &Task) -> Result<Self> {
-        let pool = Arc::new(ChunkPool::new(spill_file, quota, task)?);
+    /// Fails unless `budget` has room for one upload of `task`, and for `reserved_bytes`.
+    pub fn new(
+        spill_file: Arc<SpillFile>,
+        budget: &Arc<StagingBudget>,
+        reserved_bytes: u64,
+        task: &Task,
+    ) -> Result<Self> {
+        let pool = Arc::new(ChunkPool::new(spill_file, budget, reserved_bytes, task)?);
         Ok(Self {
             pool,
             round_duration: Mutex::default(),
@@ -67,10 +74,8 @@ impl Staging {
         })
     }
 
-    /// Applies to later uploads. Open ones keep their slots, even above `quota`.
-    pub fn set_quota(&self, quota: StagingQuota) {
-        self.pool.set_quota(quota);
-        self.pool.release_unused_memory();
+    pub fn get_quota(&self) -> &StagingQuota {
+        &self.pool.quota
     }
 
     /// The most uploads that can be open or queued at once.
@@ -149,6 +154,7 @@ impl Staging {
             if std::mem::replace(&mut swept_round, open_round) != open_round {
                 self.pool.release_unused_memory();
             }
+            self.pool.release_contended_memory();
             let close = view.wait_for(|head| head.open_round() > open_round);
             let _ = timeout(SWEEP_INTERVAL, close).await;
         }
