@@ -253,6 +253,10 @@ pub enum TaskError {
     )]
     InvalidName,
     #[error(
+        "an arm is EXPERIMENT:START-END, such as experiment7:0.5-1, where EXPERIMENT has the syntax of a task's name and 0 <= START < END <= 1"
+    )]
+    InvalidArm,
+    #[error(
         "trainer_keys must be at most {} strong Ed25519 public keys",
         crate::MAX_TRAINER_KEY_COUNT
     )]

@@ -6,11 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_crypto::RoundParameters;
 
 use crate::{
-    DeviceId, Digest, Hashable, ModelDigest, ReplicaSet, RoundNumber, RoundPublicKey,
-    SELECT_ALL_PPM, Statement, Task, TaskId, Version, legacy,
+    DeviceId, Digest, Hashable, ModelDigest, ReplicaSet, RoundNumber, RoundPublicKey, Statement,
+    Task, TaskId, Version, legacy,
 };
-
-const SELECTION_CONTEXT: &str = "onesum v1 selection";
 
 /// What is fixed about a round. It names no key, so it survives every change of replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -184,14 +182,5 @@ impl Round {
     /// Whether the device is in this round's cohort.
     pub fn is_selected(&self, device_id: DeviceId) -> bool {
         (self.task).is_selected(&self.descriptor.selection_seed, device_id)
-    }
-}
-
-impl Task {
-    /// Whether the device is in the cohort of the round that has `selection_seed`.
-    pub fn is_selected(&self, selection_seed: &[u8; 32], device_id: DeviceId) -> bool {
-        let digest = Digest::hash_in_context(SELECTION_CONTEXT, &(selection_seed, device_id));
-        let sample = u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        sample % u64::from(SELECT_ALL_PPM) < u64::from(self.parameters().selection_ppm)
     }
 }

@@ -5,7 +5,7 @@ use onesum_crypto::Layout;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Hashable, PublicKey, RoundNumber, TaskError, TaskId, TaskParameters, ValueType,
+    Arm, Digest, Hashable, PublicKey, RoundNumber, TaskError, TaskId, TaskParameters, ValueType,
 };
 
 /// The limit on the length of a task's name, in bytes.
@@ -35,6 +35,8 @@ pub struct TaskSpec {
     pub max_clients: u32,
     pub selection_ppm: u32,
     pub schema_digest: Option<Digest>,
+    /// The part of the fleet from which each round selects. Without one, that is all of it.
+    pub arm: Option<Arm>,
 }
 
 impl TaskSpec {
@@ -52,6 +54,7 @@ impl TaskSpec {
             max_clients: parameters.max_clients,
             selection_ppm: parameters.selection_ppm,
             schema_digest: parameters.schema_digest,
+            arm: None,
         }
     }
 
@@ -66,12 +69,10 @@ impl TaskSpec {
         voting_keys: Vec<PublicKey>,
         enrolment_key: PublicKey,
     ) -> Result<(TaskParameters, Layout, Digest), TaskError> {
-        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
-        if !(1..=MAX_TASK_NAME_LENGTH).contains(&self.name.len())
-            || !self.name.bytes().all(is_allowed)
-        {
+        if !is_valid_name(&self.name) {
             return Err(TaskError::InvalidName);
         }
+        self.arm.iter().try_for_each(Arm::validate)?;
         if self.trainer_keys.len() > MAX_TRAINER_KEY_COUNT
             || !self.trainer_keys.iter().all(|key| key.is_strong())
         {
@@ -96,6 +97,11 @@ impl TaskSpec {
         let digest = Digest::hash_in_context("onesum v3 created task spec", &contents);
         Ok((parameters, layout, digest))
     }
+}
+
+pub(crate) fn is_valid_name(name: &str) -> bool {
+    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+    (1..=MAX_TASK_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_allowed)
 }
 
 /// What a device or a server needs, besides its trust file, to take part in a created task.

@@ -74,3 +74,70 @@ fn a_device_is_selected_exactly_below_the_rate() {
     };
     assert_eq!([sample, sample + 1].map(is_selected), [false, true]);
 }
+
+fn derive_arm_round(arm: Option<&str>, number: u64) -> Round {
+    let fixture = Fixture::with_parameters(|parameters| parameters.selection_ppm = SELECT_ALL_PPM);
+    let spec = TaskSpec {
+        arm: arm.map(|text| text.parse().unwrap()),
+        ..TaskSpec::from_parameters("arm", fixture.trust.task.parameters())
+    };
+    let definition = TaskDefinition {
+        first_spec_digest: spec.compute_digest().unwrap(),
+        created_task_count: 1,
+        link_digest: fixture.trust.task.link_digest().unwrap(),
+        spec,
+    };
+    (fixture.for_task(&definition)).derive_round(RoundNumber(number))
+}
+
+#[test]
+fn the_arms_of_an_experiment_partition_the_fleet_in_every_round() {
+    let arms = [("a:0-0.25", 1), ("a:0.25-1", 2), ("b:0-0.5", 3)];
+    let rounds = arms.map(|(arm, number)| derive_arm_round(Some(arm), number));
+    let (mut first_count, mut shared_count) = (0.0, 0.0);
+    for index in 0..DEVICE_COUNT {
+        let device_id = DeviceId(u128::from(index).to_le_bytes());
+        let [first, second, other] = rounds.each_ref().map(|round| round.is_selected(device_id));
+        assert_ne!(first, second);
+        first_count += f64::from(first);
+        shared_count += f64::from(first && other);
+    }
+    assert_binomial(first_count, 0.25);
+    assert_binomial(shared_count, 0.25 * 0.5);
+}
+
+#[test]
+fn an_entry_from_another_arm_is_invalid_although_its_device_ignored_the_arm() {
+    let round = derive_arm_round(Some("a:0-0.5"), 1);
+    let unrestricted_task = derive_arm_round(None, 1).task().clone();
+    let unrestricted = Round::from_trusted_descriptor(unrestricted_task, *round.descriptor())
+        .with_round_keys(round.round_keys().to_vec());
+    let values = vec![0; round.task().parameters().dimension as usize];
+    for is_in_arm in [true, false] {
+        let device = ((0..).map(|index| FIXTURE.derive_device(index)))
+            .find(|device| round.is_selected(device.id()) == is_in_arm)
+            .unwrap();
+        let mut rng = StdRng::seed_from_u64(1);
+        let submission = prepare_submission(&unrestricted, &device, &values, &mut rng).unwrap();
+        let expected = (!is_in_arm).then_some(EntryError::NotSelected);
+        assert_eq!(round.validate_entry(&submission.entry).err(), expected);
+    }
+}
+
+#[test]
+fn an_arm_has_one_text_form_and_a_nonempty_range() {
+    let arm: Arm = "test-7:0.50-1".parse().unwrap();
+    assert_eq!((arm.start_ppm, arm.end_ppm), (500_000, SELECT_ALL_PPM));
+    assert_eq!(arm.to_string(), "test-7:0.5-1");
+    for text in [
+        "a",
+        ":0-1",
+        "A:0-1",
+        "a:0.5-0.5",
+        "a:1-0",
+        "a:0-2",
+        "a:0-nan",
+    ] {
+        assert_eq!(text.parse::<Arm>(), Err(TaskError::InvalidArm), "{text}");
+    }
+}
