@@ -38,6 +38,10 @@ struct BalancedCluster {
 
 impl BalancedCluster {
     async fn start(options: InitOptions) -> Self {
+        Self::start_with_variables(options, &[]).await
+    }
+
+    async fn start_with_variables(options: InitOptions, variables: &[(&str, &str)]) -> Self {
         let workspace = Workspace::new();
         let options = InitOptions {
             tls: true,
@@ -55,7 +59,7 @@ impl BalancedCluster {
         Self {
             client: workspace.build_client(vec![url.parse().unwrap()]),
             enroller: Enroller::open(cluster.get_directory()).unwrap(),
-            _haproxy: start_haproxy(&workspace, &cluster),
+            _haproxy: start_haproxy(&workspace, &cluster, variables),
             workspace,
             url,
             cluster,
@@ -63,13 +67,18 @@ impl BalancedCluster {
     }
 }
 
-fn start_haproxy(workspace: &Workspace, cluster: &Cluster) -> ChildGuard {
+fn start_haproxy(
+    workspace: &Workspace,
+    cluster: &Cluster,
+    variables: &[(&str, &str)],
+) -> ChildGuard {
     workspace.expect_success("issue-certificate task --name 127.0.0.1 --output balancer.pem");
     assert_eq!(get_mode(&workspace.resolve("balancer.pem")), 0o600);
     let certificate = workspace.resolve("balancer.pem");
     let mut command = build_haproxy_command(cluster, workspace.get_base_port(), &certificate);
     ChildGuard(
         command
+            .envs(variables.iter().copied())
             .spawn()
             .expect("haproxy is on PATH; `make test` installs it"),
     )
@@ -169,6 +178,72 @@ async fn retries_reach_the_aggregator_that_holds_the_partial_upload_until_the_ro
     let other_routes =
         stream::iter(1..=40).filter(|&route| finds_prefix(Some(route)).map(|is_found| !is_found));
     assert!(other_routes.count().await > 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_stay_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregator() {
+    let variables = [
+        ("ONESUM_ZONE", "b"),
+        ("ONESUM_ZONE_0", "a"),
+        ("ONESUM_ZONE_1", "b"),
+        ("ONESUM_ZONE_2", "c"),
+    ];
+    let BalancedCluster {
+        url,
+        client,
+        enroller,
+        cluster,
+        ..
+    } = &mut BalancedCluster::start_with_variables(build_options(2), &variables).await;
+    let round = client.fetch_open_round().await.unwrap().round;
+    let (http_client, urls) = (
+        build_http_client(client.trust()),
+        cluster.get_aggregator_urls(),
+    );
+    // An upload without an entry is refused by the aggregator that it reaches, which counts that.
+    let count_arrivals = async |route: u32| {
+        let upload = prepare_upload(
+            &MemoryDevice::new(enroller.enroll_device()),
+            &round,
+            &[1, 2],
+        );
+        let path = client.trust().build_base_path().unwrap() + &upload.unwrap().ticket.build_path();
+        let request = http_client.put(format!("{url}{path}"));
+        let response = request.header(ROUTE_HEADER, route).send().await.unwrap();
+        let code: &str = response.json::<api::Problem>().await.unwrap().code.into();
+        let (prefix, mut counts) = (
+            format!("onesum_error_replies_total{{code=\"{code}\""),
+            Vec::new(),
+        );
+        for url in &urls {
+            let response = http_client.get(url.join("/metrics").unwrap()).send().await;
+            let metrics = response.unwrap().text().await.unwrap();
+            let line = metrics.lines().find(|line| line.starts_with(&prefix));
+            counts.push(
+                line.unwrap()
+                    .rsplit(' ')
+                    .next()
+                    .unwrap()
+                    .parse::<u32>()
+                    .unwrap(),
+            );
+        }
+        counts
+    };
+    for count in 1..=20 {
+        assert_eq!(count_arrivals(0).await, [0, count, 0]);
+    }
+    wait_until_async("refused uploads reach both other zones", async || {
+        !count_arrivals(1).await.contains(&0)
+    })
+    .await;
+
+    cluster.kill("aggregator-1").unwrap();
+    let device = Arc::new(MemoryDevice::new(enroller.enroll_device()));
+    (client
+        .submit(device, vec![1, 2], &SubmitOptions::default())
+        .await)
+        .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
