@@ -114,9 +114,10 @@ def test_confirmation(case: Case) -> None:
         is_enrolled = is_valid_signature(task.enrolment_key, enrolment, credential)
         require(is_enrolled, "credential", "enrolment_key did not sign it")
         epoch_digest = (task.epoch or task).digest
-        statement = derive_key("onesum v2 device confirmation", epoch_digest + nonce + device_id)
+        fields = TRUST.task.digest + epoch_digest + nonce + device_id
+        statement = derive_key("onesum v3 device confirmation", fields)
         is_signed = is_valid_signature(key, statement, signature)
         require(is_signed, "confirmation_signature", "device_key did not sign it")
         require(is_strong_key(key), "device_key", "it has small order")
 
-    assert_failing_check(case, "confirmation", b"1SDC\1", verify_confirmation)
+    assert_failing_check(case, "confirmation", b"1SDC\2", verify_confirmation)

@@ -9,7 +9,9 @@ use onesum_client::{
     Evidence, RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
     verify_epochs_reply, verify_witnessed_outcome_reply,
 };
-use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH, build_outcome_path};
+use onesum_protocol::api::{
+    EPOCHS_PATH, ErrorCode, MAX_CHAIN_BYTES, WITNESS_PATH, build_outcome_path,
+};
 use onesum_protocol::{Digest, Document, RoundNumber, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +22,6 @@ use crate::{HttpReply, HttpRequest, Participant, Step};
 
 /// The body of the latest request to `/witness`. Background HTTP stacks upload only files.
 const EVIDENCE_FILE: &str = "witness";
-
-/// A link takes up to 2 kB.
-const MAX_CHAIN_BYTES: usize = 1 << 20;
 
 /// A request that interrupts a transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

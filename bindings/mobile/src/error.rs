@@ -28,7 +28,7 @@ pub enum OnesumError {
     /// The update has a wrong length, type, shape or value, or the members' updates have no mean.
     #[error("{0}")]
     InvalidUpdate(String),
-    /// The device is not in the round's cohort. The update stays usable.
+    /// The device is not in the round's cohort, or `setMinSeparation` excludes the round. The update stays usable.
     #[error("{0}")]
     NotSelected(String),
     /// The round already has an upload of this device. The new update stays usable.
@@ -114,7 +114,8 @@ impl From<ClientError> for OnesumError {
             ClientError::Update(_) | ClientError::Submission(SubmissionError::Update(_)) => {
                 Self::InvalidUpdate
             }
-            ClientError::Submission(SubmissionError::NotSelected(_)) => Self::NotSelected,
+            ClientError::Submission(SubmissionError::NotSelected(_))
+            | ClientError::TooSoon { .. } => Self::NotSelected,
             ClientError::UpdateReused { .. } => Self::UpdateReused,
             ClientError::Rollback(_) => Self::Rollback,
             ClientError::RoundInGap(_) => Self::RoundClosed,

@@ -18,6 +18,12 @@ impl Participant {
             .update_privacy_budget(max_zcdp, dishonest_share)?)
     }
 
+    /// From now on, keeps the device's rounds in each task at least `roundCount` rounds apart. The device file
+    /// keeps the setting.
+    pub fn set_min_separation(&self, round_count: u32) -> Result<(), OnesumError> {
+        Ok(self.open_device()?.set_min_separation(round_count)?)
+    }
+
     /// Lets a directory that was copied or restored spend its budget again, although it may lack rounds.
     /// Call it on a decision of the user or the operator, never at every launch.
     pub fn renew_privacy_budget(&self) -> Result<(), OnesumError> {

@@ -66,9 +66,11 @@ impl Participant {
         self.request_round(&self.create_cursor(Operation::FindRound))
     }
 
-    /// Whether the device is in the round's cohort. Ask before training.
+    /// Whether the device is in the round's cohort, and far enough from its last round. Ask before training.
     pub fn is_selected(&self, round: &OpenRound) -> Result<bool, OnesumError> {
-        Ok(round.0.round.is_selected(self.open_device()?.device().id()))
+        let (file, round) = (self.open_device()?, &round.0.round);
+        Ok(round.is_selected(file.device().id())
+            && file.is_round_separated(round.task(), round.number())?)
     }
 }
 

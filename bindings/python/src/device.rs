@@ -66,6 +66,13 @@ impl Device {
             .into_py_result()
     }
 
+    /// From now on, keeps the device's rounds in each task at least `round_count` rounds apart. The device
+    /// file keeps the setting.
+    fn set_min_separation(&self, py: Python<'_>, round_count: u32) -> PyResult<()> {
+        py.detach(|| self.0.set_min_separation(round_count))
+            .into_py_result()
+    }
+
     /// Lets a device file that was copied or restored spend its budget again, although it may lack
     /// rounds. Call it on a decision of the user or the operator, never at every start.
     fn renew_privacy_budget(&self, py: Python<'_>) -> PyResult<()> {

@@ -13,7 +13,7 @@ use crate::network::{DownloadCounter, KnownProgress, LatestTrust};
 use crate::witness::merge_epochs;
 use crate::{
     Aggregators, CacheFallback, ClientError, ClientOptions, DeviceStore, HttpTransport, SampleKey,
-    Transport, draw_outage_pause, keep_receipt, record_progress,
+    TaskView, Transport, draw_outage_pause, keep_receipt, record_progress,
 };
 
 /// A client of one task, for any number of devices. It needs a tokio runtime, and a trust file with a
@@ -249,11 +249,16 @@ impl Client {
 
     /// Returns the device's witness under the later of its chain and the client's, and adopts that chain.
     pub(crate) async fn load_witness(&self) -> Result<Witness, ClientError> {
-        let mut witness = match (self.device.clone(), Arc::clone(&self.trust)) {
-            (Some(device), trust) => run_blocking(move || device.load_witness(&trust.task)).await?,
-            (None, _) => Witness::default(),
+        let view = match (self.device.clone(), Arc::clone(&self.trust)) {
+            (Some(device), trust) => {
+                run_blocking(move || device.load_task_view(&trust.task)).await?
+            }
+            (None, _) => TaskView::default(),
         };
-        if self.latest_trust.advance_to(&witness.epochs).is_err() {
+        let mut witness = view.witness;
+        if self.latest_trust.advance_to(&view.latest_chain).is_err()
+            || witness.epochs != view.latest_chain
+        {
             // If the two contradict each other, the witness stays, and refuses each reply.
             let _ = merge_epochs(&mut witness, &self.get_latest_trust().task);
         }

@@ -45,6 +45,18 @@ pub enum ClientError {
     ForeignSchema,
     #[error(transparent)]
     PrivacyBudget(#[from] BudgetError),
+    #[error(
+        "round {round} is fewer than this device's min_separation of {min_separation} rounds from its round {earlier}; nothing was sent, and the update can join a later round"
+    )]
+    TooSoon {
+        round: RoundNumber,
+        earlier: RoundNumber,
+        min_separation: u32,
+    },
+    #[error(
+        "this device has seen a later task with the name `{0}`, so the task that the client found has ended; look the name up again, or name the ended task by its id"
+    )]
+    TaskNameReused(String),
     #[error(transparent)]
     MigrationRequired(#[from] MigrationRequired),
     #[error("{0}")]

@@ -46,7 +46,8 @@ pub use bundle::{Bundle, BundleError};
 pub use device::{
     Attempt, AttemptStatus, BudgetError, DeviceError, DeviceFile, DeviceStore, Evidence, History,
     MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, MAX_WITNESS_COUNT, MemoryDevice,
-    PrivacyBudget, Settlement, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
+    PrivacyBudget, Settlement, TaskView, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate,
+    Witnesses,
 };
 pub use enrolment::EnrolmentExchange;
 pub use epochs::{

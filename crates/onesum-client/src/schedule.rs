@@ -182,6 +182,7 @@ impl Schedule {
             if earliest >= latest
                 || self.is_selected(round, store.device().id()) != Some(true)
                 || history.has_attempt_in(self.task.for_round(round).digest(), round)
+                || !store.is_round_separated(&self.task, round)?
             {
                 continue;
             }

@@ -425,6 +425,13 @@ impl Client {
         }
         let mut must_pace = options.pace;
         let mut model_wait = Duration::ZERO;
+        let is_separated = async |open: &OpenRound| {
+            let Some(store) = self.device.clone().filter(|_| options.wait_for_selection) else {
+                return Ok::<_, ClientError>(true);
+            };
+            let round = open.round.clone();
+            run_blocking(move || store.is_round_separated(round.task(), round.number())).await
+        };
         // An update for a named round can join no other, and a caller that has waited expects to wait.
         let mut outlasts_outage = options.round.is_some();
         loop {
@@ -451,7 +458,9 @@ impl Client {
                         || self.retry_during_outage(look_up).await?.is_some()
                 }
                 None => {
-                    open.has_time_for_upload(uplink) && (is_selected || !options.wait_for_selection)
+                    open.has_time_for_upload(uplink)
+                        && (is_selected || !options.wait_for_selection)
+                        && is_separated(&open).await?
                 }
             };
             let delay = if !is_usable {

@@ -20,7 +20,7 @@ use onesum_tensors::EncodedValues;
 use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
 
-use crate::hedged_rng::HedgedRng;
+use crate::hedged_rng::create_hedged_rng;
 use crate::reply::parse_receipt;
 use crate::update::{CheckedUpdate, check_update, compute_round_zcdp};
 use crate::witness::check_upload;
@@ -276,7 +276,11 @@ impl UploadTicket {
         task: &Task,
         store: &dyn DeviceStore,
     ) -> Result<(), ClientError> {
-        Ok(check_upload(&store.load_witness(task)?, self.round)?)
+        Ok(check_upload(
+            &store.load_witness(task)?,
+            task.id(),
+            self.round,
+        )?)
     }
 
     /// Never returns `Retry`. A receipt is for this device and round, but may be for any entry.
@@ -424,7 +428,7 @@ fn prepare_hedged_submission(
     system_rng: &mut impl CryptoRng,
     thread_count: NonZeroUsize,
 ) -> Result<Submission, SubmissionError> {
-    let rng = &mut HedgedRng::new(system_rng, device, round, update_hash);
+    let rng = &mut create_hedged_rng(system_rng, device, round, update_hash);
     prepare_submission_with_threads(round, device, update, rng, thread_count)
 }
 

@@ -8,7 +8,7 @@
 
 use onesum_protocol::{
     Certificate, Descriptor, EpochError, EpochKind, Hashable, Outcome, Round, RoundNumber,
-    Statement, Task, Trust, VerifiedOutcome, Witness,
+    Statement, Task, TaskId, Trust, VerifiedOutcome, Witness,
 };
 
 use crate::{ClientError, WitnessStore};
@@ -54,15 +54,16 @@ impl RollbackError {
         known.descriptor.take_if(|_| !needs_descriptor);
         known.outcome.take_if(|held| {
             let descriptor = &held.statement.descriptor;
-            !descriptor.is_legacy() && Some(descriptor.round) < known.epochs.find_first_round()
+            !descriptor.is_legacy()
+                && Some(descriptor.round) < known.epochs.find_first_round_of(descriptor.task_id())
         });
         known
     }
 }
 
-/// Returns `trust` at the device's latest epoch, unless it is at a later one already.
+/// Returns `trust` at the latest chain that the device has verified in any task, unless it is at a later one already.
 pub fn load_latest_trust(store: &dyn WitnessStore, trust: &Trust) -> Result<Trust, ClientError> {
-    let epochs = store.load_witness(&trust.task)?.epochs;
+    let epochs = store.load_task_view(&trust.task)?.latest_chain;
     Ok(trust.advance_to(&epochs).unwrap_or_else(|_| trust.clone()))
 }
 
@@ -134,15 +135,19 @@ pub(crate) fn admit_round(
     let (task, descriptor) = (round.task(), round.descriptor());
     merge_epochs(known, task)?;
     merge_outcome(known, task, last_outcome)?;
-    check_upload(known, descriptor.round)?;
+    check_upload(known, task.id(), descriptor.round)?;
     check_descriptor(known, descriptor)
 }
 
 /// Checks that an upload for `round` may still be sent.
 ///
 /// Its descriptor needs no check: a round with another one has no key for the upload.
-pub(crate) fn check_upload(known: &Witness, round: RoundNumber) -> Result<(), RollbackError> {
-    if Some(round) < known.epochs.find_first_round() {
+pub(crate) fn check_upload(
+    known: &Witness,
+    task_id: TaskId,
+    round: RoundNumber,
+) -> Result<(), RollbackError> {
+    if Some(round) < known.epochs.find_first_round_of(task_id) {
         return Err(RollbackError::EpochEnded(round));
     }
     let finished = (known.outcome.as_ref()).map(|outcome| outcome.statement.round());

@@ -3,11 +3,8 @@
 //! An envelope is the encapsulation and the ciphertext. It has no index and no count. Anyone can
 //! seal one, so its seeds mean nothing until [`crate::CheckedSeeds`] compares them with a header.
 
-use std::convert::Infallible;
 use std::fmt;
 
-use hpke::rand_core::utils::next_word_via_fill;
-use hpke::rand_core::{TryCryptoRng, TryRng};
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use zeroize::Zeroizing;
 
@@ -103,11 +100,7 @@ impl EnvelopeContext {
             "onesum v3 envelope material",
             &[&info, &key.to_bytes(), plaintext, secret],
         ));
-        let mut randomness = KeystreamRng(Keystream::new(
-            "onesum v3 envelope randomness",
-            &*material,
-            0,
-        ));
+        let mut randomness = Keystream::new("onesum v3 envelope randomness", &*material, 0);
         let (encapsulation, mut ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, Kem>(
             &OpModeS::Base,
             &key.0,
@@ -157,25 +150,3 @@ impl EnvelopeContext {
         [&b"onesum v3 envelope"[..], &self.member_digest, &indexes].concat()
     }
 }
-
-/// Passes an encapsulation's randomness to `hpke`, which reads it only from a generator.
-struct KeystreamRng(Keystream);
-
-impl TryRng for KeystreamRng {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
-        self.0.fill(output);
-        Ok(())
-    }
-}
-
-impl TryCryptoRng for KeystreamRng {}

@@ -1,8 +1,12 @@
 //! Expands a label and an input into pseudorandom integers, with AES-256 in counter mode.
 
+use std::convert::Infallible;
+
 use aes::Aes256Enc;
 use aes::cipher::{KeyIvInit, StreamCipher};
 use bytemuck::Pod;
+use hpke::rand_core::utils::next_word_via_fill;
+use hpke::rand_core::{TryCryptoRng, TryRng};
 use zeroize::Zeroizing;
 
 use crate::constant_time::classify;
@@ -17,7 +21,8 @@ pub(crate) fn derive_digest(label: &str, parts: &[&[u8]]) -> [u8; 32] {
     hasher.finalize().into()
 }
 
-pub(crate) struct Keystream(ctr::Ctr32BE<Aes256Enc>);
+/// A deterministic random generator. It is zeroized on drop.
+pub struct Keystream(ctr::Ctr32BE<Aes256Enc>);
 
 impl Keystream {
     /// The key is BLAKE3 `derive_key(label, input)`. Each `nonce` gives a separate 64 GiB stream.
@@ -33,6 +38,25 @@ impl Keystream {
         self.0.write_keystream(bytemuck::cast_slice_mut(values));
     }
 }
+
+impl TryRng for Keystream {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
+        self.fill(output);
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for Keystream {}
 
 /// Private weights come from here and never from a caller, who might pass on a value of the aggregator's.
 pub(crate) fn draw_randomness() -> Result<Zeroizing<[u8; 32]>, RandomnessError> {

@@ -79,6 +79,9 @@ pub const CHECK_IN_MAX_AGE: Duration = Duration::from_secs(1);
 /// `GET` returns the [`EpochChain`](crate::EpochChain).
 pub const EPOCHS_PATH: &str = "/epochs";
 
+/// The limit on an encoded chain: 128 links that each have the boundaries of 64 tasks.
+pub const MAX_CHAIN_BYTES: usize = 1 << 20;
+
 /// `POST` returns a [`Witness`](crate::Witness) to a server that is behind it. The reply is 204 once
 /// the server has compared it with the replicas.
 pub const WITNESS_PATH: &str = "/witness";

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Credential, Device, DeviceId, Digest, Document, EntryError, Hashable, Signature, Task,
+    Credential, Device, DeviceId, Digest, Document, EntryError, Hashable, Signature, Task, TaskId,
 };
 
 /// One device's signature on the nonce of a wait. It names no round, and nothing that the device has seen.
@@ -16,30 +16,34 @@ pub struct DeviceConfirmation {
     pub nonce: Digest,
     /// The device's credential.
     pub credential: Credential,
-    /// The device's signature on the epoch's digest, `nonce` and its id.
+    /// The device's signature on the task's id, the epoch's digest, `nonce` and its id.
     pub signature: Signature,
 }
 
 impl Document for DeviceConfirmation {
     const NAME: &'static str = "device confirmation";
     const MAGIC: [u8; 4] = *b"1SDC";
+    const VERSION: u8 = 2;
 }
 
 #[derive(BorshSerialize)]
 struct ConfirmationStatement {
+    /// After a recovery, all tasks have the same `epoch_digest`.
+    task_id: TaskId,
     epoch_digest: Digest,
     nonce: Digest,
     device_id: DeviceId,
 }
 
 impl Hashable for ConfirmationStatement {
-    const CONTEXT: &'static str = "onesum v2 device confirmation";
+    const CONTEXT: &'static str = "onesum v3 device confirmation";
 }
 
 impl DeviceConfirmation {
     /// Signs `nonce` for the epoch `task`.
     pub fn sign(task: &Task, nonce: Digest, device: &Device) -> Self {
         let statement = ConfirmationStatement {
+            task_id: task.id(),
             epoch_digest: task.epoch_digest(),
             nonce,
             device_id: device.id(),
@@ -55,6 +59,7 @@ impl DeviceConfirmation {
     pub fn verify(&self, task: &Task) -> Result<DeviceId, EntryError> {
         let enrolment = self.credential.enrolment;
         let statement = ConfirmationStatement {
+            task_id: task.id(),
             epoch_digest: task.epoch_digest(),
             nonce: self.nonce,
             device_id: enrolment.device_id,

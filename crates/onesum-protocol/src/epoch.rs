@@ -13,7 +13,7 @@ use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
 use crate::{
     Boundary, ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
     OWNER_THRESHOLD, Outcome, PolicyError, RoundNumber, SignedLink, SignedPolicy, Task,
-    TaskDefinition, Trust, Version,
+    TaskDefinition, TaskId, Trust, Version,
 };
 
 /// The start of an epoch.
@@ -215,11 +215,22 @@ impl EpochChain {
 
     /// Returns the first round of the last epoch of the deployment's first task, unless the chain is empty.
     pub fn find_first_round(&self) -> Option<RoundNumber> {
+        let genesis = self.links().first();
+        let deployment_id = genesis.map(|signed| signed.link.proposal.roster.deployment_id);
+        self.find_first_round_of(TaskId(deployment_id.unwrap_or_default()))
+    }
+
+    /// Like [`Self::find_first_round`], for any task of the deployment.
+    pub fn find_first_round_of(&self, task_id: TaskId) -> Option<RoundNumber> {
         let mut links = self.links().iter().map(|signed| &signed.link);
         match links.rfind(|link| link.proposal.kind != LinkKind::RosterChange) {
             Some(link) => {
-                let task_id = crate::TaskId(link.proposal.roster.deployment_id);
-                Some(link.find_boundary(task_id)?.first_round)
+                let new_boundary = Boundary::for_new_task(task_id, link.proposal.recovery_count);
+                Some(
+                    link.find_boundary(task_id)
+                        .unwrap_or(&new_boundary)
+                        .first_round,
+                )
             }
             None => Some(self.legacy_epochs().last()?.epoch.parameters.first_round),
         }

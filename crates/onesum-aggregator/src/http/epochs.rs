@@ -2,23 +2,28 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use onesum_protocol::api::{
-    CONFIRMATION_PATH, EPOCHS_PATH, LAST_RECEIPT_HEADER, WITNESS_PATH, decode_base64,
+    CONFIRMATION_PATH, EPOCHS_PATH, ErrorCode, LAST_RECEIPT_HEADER, MAX_CHAIN_BYTES, WITNESS_PATH,
+    decode_base64,
 };
 use onesum_protocol::{DeviceConfirmation, Document, Witness};
+use tokio::sync::Semaphore;
 
 use super::reply::{NO_STORE, read_request_body, reject_request};
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
-use crate::request_error::{RequestResult, apply_storage_timeout};
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 
-/// How far a witness may exceed the ledger's chain: by its certificates, and by dozens of unknown links.
+/// How far a witness may exceed the ledger's chain without a permit: by its certificates and a few links.
 const MAX_WITNESS_EXCESS_BYTES: usize = 48 << 10;
+
+/// Bounds the memory of the longer witnesses, which only a service that has lost many links needs.
+static LONG_WITNESS_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// More than a confirmation has.
 const MAX_CONFIRMATION_BYTES: usize = 256;
@@ -62,7 +67,20 @@ async fn post_witness(
     body: Body,
 ) -> RequestResult<StatusCode> {
     let chain_size = checker.history.trust.get().task.to_chain().to_bytes().len();
-    let body = read_request_body(body, chain_size + MAX_WITNESS_EXCESS_BYTES).await?;
+    let short_size = chain_size + MAX_WITNESS_EXCESS_BYTES;
+    let (max_size, _permit) = match body.size_hint().lower() > short_size as u64 {
+        true => {
+            let permit = LONG_WITNESS_PERMITS.try_acquire().map_err(|_| {
+                RequestError::new(
+                    ErrorCode::Overloaded,
+                    "too many long witnesses are being read",
+                )
+            })?;
+            (MAX_CHAIN_BYTES + MAX_WITNESS_EXCESS_BYTES, Some(permit))
+        }
+        false => (short_size, None),
+    };
+    let body = read_request_body(body, max_size).await?;
     let witness = Witness::from_bytes(&body).map_err(reject_request)?;
     apply_storage_timeout(checker.check_witness(witness)).await??;
     check_last_receipt(&receipt_checker, &headers).await?;

@@ -21,14 +21,14 @@ use zeroize::Zeroizing;
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
 use super::{
-    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, Settlement,
+    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, Settlement, TaskView,
     TrainingToken, WitnessStore, WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, FileLock, lock_file};
 
 /// Every earlier version is read, since later ones only added fields that have a default, and links in a witness.
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 
 /// About 350,000 attempts: one in every 180 s round for two years.
 const MAX_FILE_BYTES: usize = 256 << 20;
@@ -187,6 +187,17 @@ impl DeviceFile {
         Ok(())
     }
 
+    /// From now on, keeps the device's rounds in each task at least `round_count` rounds apart: after round 7,
+    /// a `round_count` of 10 admits round 17. The file keeps the setting. With 0 or 1, every round is admitted.
+    pub fn set_min_separation(&self, round_count: u32) -> Result<(), ClientError> {
+        let mut file = self.lock_contents()?;
+        let setting = Some(round_count).filter(|&count| count > 1);
+        if std::mem::replace(&mut file.contents.min_separation, setting) != setting {
+            file.save_contents()?;
+        }
+        Ok(())
+    }
+
     /// Returns the guarantee of the rounds whose sums may hold an upload of the device, with its budget's
     /// `dishonest_share` or the default one. It is infinite if one had no noise, and in a copy until
     /// [`Self::renew_privacy_budget`].
@@ -242,6 +253,10 @@ impl WitnessStore for DeviceFile {
         Ok(self.read_contents()?.witnesses.get_witness(task))
     }
 
+    fn load_task_view(&self, task: &Task) -> Result<TaskView, ClientError> {
+        Ok(self.read_contents()?.witnesses.get_task_view(task))
+    }
+
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
         self.update_witness_with_outcome(task, update, None)
     }
@@ -263,6 +278,10 @@ impl DeviceStore for DeviceFile {
 
     fn load_history(&self) -> Result<History, ClientError> {
         Ok(self.read_contents()?.history)
+    }
+
+    fn is_round_separated(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(self.read_contents()?.check_separation(task, round).is_ok())
     }
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
@@ -298,6 +317,7 @@ impl DeviceStore for DeviceFile {
     ) -> Result<(), ClientError> {
         let mut file = self.lock_contents()?;
         file.contents.witnesses.update_witness(task, update)?;
+        file.contents.check_separation(task, attempt.round)?;
         file.record_attempt(attempt, &self.training_token)
     }
 }
@@ -315,6 +335,10 @@ impl WitnessStore for WitnessFile {
 
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
         Ok(Contents::read(&self.0)?.witnesses.get_witness(task))
+    }
+
+    fn load_task_view(&self, task: &Task) -> Result<TaskView, ClientError> {
+        Ok(Contents::read(&self.0)?.witnesses.get_task_view(task))
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
@@ -481,6 +505,8 @@ struct Contents {
     witnesses: Witnesses,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     privacy_budget: Option<PrivacyBudget>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_separation: Option<u32>,
 }
 
 impl Contents {
@@ -494,12 +520,27 @@ impl Contents {
             history: History::default(),
             witnesses: Witnesses::default(),
             privacy_budget: None,
+            min_separation: None,
         }
     }
 
     fn read(path: &Path) -> Result<Self, FileError> {
         let bytes = Zeroizing::new(read_file(path, MAX_FILE_BYTES)?);
         parse_versioned_json(path, &bytes, "device file", VERSION)
+    }
+
+    fn check_separation(&self, task: &Task, round: RoundNumber) -> Result<(), ClientError> {
+        let Some(min_separation) = self.min_separation else {
+            return Ok(());
+        };
+        match (self.history).find_separation_conflict(task, round, min_separation) {
+            Some(earlier) => Err(ClientError::TooSoon {
+                round,
+                earlier,
+                min_separation,
+            }),
+            None => Ok(()),
+        }
     }
 
     fn create_file(mut self, path: &Path, origin: Option<Origin>) -> Result<(), FileError> {

@@ -6,6 +6,7 @@ mod budget;
 mod file;
 mod generation;
 mod history;
+mod separation;
 mod settlement;
 mod witnesses;
 
@@ -21,7 +22,7 @@ pub use history::{Attempt, History};
 pub use settlement::{
     AttemptStatus, Evidence, MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, Settlement,
 };
-pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
+pub use witnesses::{MAX_WITNESS_COUNT, TaskView, WitnessUpdate, Witnesses};
 
 use crate::witness::proves_outcome;
 use crate::{ClientError, FileError};
@@ -30,6 +31,16 @@ use crate::{ClientError, FileError};
 pub trait WitnessStore: Send + Sync + 'static {
     /// Returns the witness of `task`, as any process last recorded it.
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError>;
+
+    /// See [`Witnesses::get_task_view`]. The default knows only the task's own witness, so it suits a device with one task.
+    fn load_task_view(&self, task: &Task) -> Result<TaskView, ClientError> {
+        let witness = self.load_witness(task)?;
+        Ok(TaskView {
+            latest_chain: witness.epochs.clone(),
+            witness,
+            is_name_reused: false,
+        })
+    }
 
     /// Applies [`Witnesses::update_witness`] atomically. The change is durable when this returns `Ok`.
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError>;
@@ -57,6 +68,11 @@ pub trait DeviceStore: WitnessStore {
 
     /// Returns every attempt recorded so far, by any process.
     fn load_history(&self) -> Result<History, ClientError>;
+
+    /// Whether the device's [minimum separation](History::find_separation_conflict) admits `round`. The default has none.
+    fn is_round_separated(&self, _task: &Task, _round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(true)
+    }
 
     /// Applies [`History::push`] atomically. The attempt is durable when this returns `Ok`.
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError>;
@@ -117,6 +133,10 @@ impl WitnessStore for MemoryDevice {
 
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
         Ok(self.witnesses.lock().get_witness(task))
+    }
+
+    fn load_task_view(&self, task: &Task) -> Result<TaskView, ClientError> {
+        Ok(self.witnesses.lock().get_task_view(task))
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {

@@ -2,7 +2,8 @@
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Digest, Document, Outcome, Receipt, ReceiptStatement, RoundNumber, Task, Witness,
+    Digest, Document, EpochChain, MAX_TASK_COUNT, Outcome, Receipt, ReceiptStatement, RoundNumber,
+    Task, Witness,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -10,14 +11,25 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::RollbackError;
 use crate::witness::{is_in_chain, proves_outcome};
 
-/// A witness takes 1.5 kB, and up to 2 kB more for each link.
-pub const MAX_WITNESS_COUNT: usize = 32;
+/// Every task of a deployment, and as many that have ended. A witness takes about 3 kB without its chain.
+pub const MAX_WITNESS_COUNT: usize = 2 * MAX_TASK_COUNT;
 
 /// Changes a witness, or refuses to. It may run under a lock.
 pub type WitnessUpdate<'a> = &'a dyn Fn(&mut Witness) -> Result<(), RollbackError>;
 
+/// What a device's witnesses say about one task.
+#[derive(Clone, Debug, Default)]
+pub struct TaskView {
+    /// The task's own witness.
+    pub witness: Witness,
+    /// The latest chain that the device has verified in any task of the deployment.
+    pub latest_chain: EpochChain,
+    /// Whether the device has seen a certificate of a later task with the same name. This one has then ended.
+    pub is_name_reused: bool,
+}
+
 /// The witnesses of the [`MAX_WITNESS_COUNT`] tasks that changed last, oldest first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Witnesses(Vec<TaskWitness>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,12 +42,69 @@ struct TaskWitness {
         deserialize_with = "deserialize_document"
     )]
     witness: Witness,
+    /// Only in a file: the index of an earlier entry that has this one's chain, which `witness` then omits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    chain_index: Option<usize>,
+    /// The name and the `created_task_count` of a created task, once the witness has had a certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin: Option<(String, u64)>,
     /// The epoch digest and the last witnessed round of each earlier epoch that had a witnessed outcome.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ended_epochs: Vec<(Digest, RoundNumber)>,
     /// Device files before version 6 did not record it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_receipt: Option<StoredReceipt>,
+}
+
+impl TaskWitness {
+    fn belongs_to(&self, deployment_id: Digest) -> bool {
+        let genesis = self.witness.epochs.links().first();
+        genesis.is_some_and(|signed| signed.link.proposal.roster.deployment_id == deployment_id)
+    }
+
+    /// Whether the entry is of a created task that may not exist, and holds nothing but a chain.
+    fn is_unproven(&self, deployment_id: Digest) -> bool {
+        self.belongs_to(deployment_id)
+            && self.task_digest != deployment_id
+            && self.origin.is_none()
+            && self.last_receipt.is_none()
+    }
+}
+
+impl Serialize for Witnesses {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().enumerate().map(|(index, entry)| {
+            let (mut stored, chain) = (entry.clone(), &entry.witness.epochs);
+            stored.chain_index =
+                (self.0[..index].iter()).position(|earlier| earlier.witness.epochs == *chain);
+            if stored.chain_index.is_some() {
+                stored.witness.epochs = EpochChain::default();
+            }
+            stored
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for Witnesses {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut entries = Vec::<TaskWitness>::deserialize(deserializer)?;
+        if entries.len() > MAX_WITNESS_COUNT {
+            return Err(D::Error::custom(format!(
+                "it has over {MAX_WITNESS_COUNT} witnesses"
+            )));
+        }
+        for index in 0..entries.len() {
+            if let Some(chain_index) = entries[index].chain_index.take() {
+                let earlier = (entries[..index].get(chain_index)).ok_or_else(|| {
+                    D::Error::custom(format!(
+                        "the chain_index of witness {index} names no earlier one"
+                    ))
+                })?;
+                entries[index].witness.epochs = earlier.witness.epochs.clone();
+            }
+        }
+        Ok(Self(entries))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +121,24 @@ impl Witnesses {
     pub fn get_witness(&self, task: &Task) -> Witness {
         let entry = self.find_entry(task);
         entry.map(|entry| entry.witness.clone()).unwrap_or_default()
+    }
+
+    /// Returns the witness of `task`, with what those of its deployment's other tasks add.
+    pub fn get_task_view(&self, task: &Task) -> TaskView {
+        let witness = self.get_witness(task);
+        let siblings = (self.0.iter()).filter(|entry| entry.belongs_to(task.deployment_id()));
+        let chains = siblings.clone().map(|entry| &entry.witness.epochs);
+        let latest_chain = chains
+            .chain([&witness.epochs])
+            .max_by_key(|chain| chain.rank());
+        TaskView {
+            latest_chain: latest_chain.cloned().unwrap_or_default(),
+            is_name_reused: task.definition().is_some_and(|own| {
+                (siblings.filter_map(|entry| entry.origin.as_ref()))
+                    .any(|(name, count)| *name == own.spec.name && *count > own.created_task_count)
+            }),
+            witness,
+        }
     }
 
     /// Whether the device has witnessed the outcome of `round`, or a later one of that round's epoch.
@@ -80,16 +167,13 @@ impl Witnesses {
                 .then_some(round)
         };
         if get_rank(receipt) <= self.get_last_receipt(task).as_ref().and_then(get_rank)
-            || Some(receipt.statement.round) < self.get_witness(task).epochs.find_first_round()
+            || Some(receipt.statement.round)
+                < self.get_witness(task).epochs.find_first_round_of(task.id())
         {
             return false;
         }
-        let entry = self.find_entry(task);
-        self.replace_entry(TaskWitness {
-            task_digest: task.id().0,
-            witness: self.get_witness(task),
-            ended_epochs: entry.map_or_else(Vec::new, |entry| entry.ended_epochs.clone()),
-            last_receipt: Some(StoredReceipt(receipt.clone())),
+        self.update_entry(task, |entry| {
+            entry.last_receipt = Some(StoredReceipt(receipt.clone()))
         });
         true
     }
@@ -116,7 +200,7 @@ impl Witnesses {
         update: WitnessUpdate,
         outcome: Option<&Outcome>,
     ) -> Result<bool, RollbackError> {
-        let (task_digest, old_witness) = (task.id().0, self.get_witness(task));
+        let old_witness = self.get_witness(task);
         let mut witness = old_witness.clone();
         update(&mut witness)?;
         let mut ended_epochs =
@@ -147,17 +231,43 @@ impl Witnesses {
         if !has_changed {
             return Ok(false);
         }
-        self.replace_entry(TaskWitness {
-            task_digest,
-            witness,
-            ended_epochs,
-            last_receipt: self.get_last_receipt(task).map(StoredReceipt),
+        self.update_entry(task, |entry| {
+            (entry.witness, entry.ended_epochs) = (witness, ended_epochs)
         });
         Ok(true)
     }
 
-    fn replace_entry(&mut self, entry: TaskWitness) {
-        self.0.retain(|old| old.task_digest != entry.task_digest);
+    /// Applies `update` to the entry of `task`, and makes it the latest.
+    fn update_entry(&mut self, task: &Task, update: impl FnOnce(&mut TaskWitness)) {
+        let mut entry = self
+            .find_entry(task)
+            .cloned()
+            .unwrap_or_else(|| TaskWitness {
+                task_digest: task.id().0,
+                witness: Witness::default(),
+                chain_index: None,
+                origin: None,
+                ended_epochs: Vec::new(),
+                last_receipt: None,
+            });
+        update(&mut entry);
+        let Witness {
+            epochs,
+            outcome,
+            descriptor,
+        } = &entry.witness;
+        if entry.origin.is_none()
+            && (outcome.is_some() || descriptor.is_some() || !entry.ended_epochs.is_empty())
+        {
+            entry.origin =
+                (task.definition()).map(|own| (own.spec.name.clone(), own.created_task_count));
+        }
+        // A catalogue can invent any number of tasks, which must not displace the witnesses of real ones.
+        self.0.retain(|old| {
+            let is_redundant = old.is_unproven(task.deployment_id())
+                && (old.witness.epochs.rank() <= epochs.rank());
+            old.task_digest != entry.task_digest && !is_redundant
+        });
         self.0.push(entry);
         (self.0).drain(..self.0.len().saturating_sub(MAX_WITNESS_COUNT));
     }

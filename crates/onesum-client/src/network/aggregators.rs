@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use http::header::{AGE, CONTENT_LENGTH, RETRY_AFTER};
 use http::{Method, Request, Response};
-use onesum_protocol::api::{STATUS_PATH, Status};
+use onesum_protocol::api::{MAX_CHAIN_BYTES, STATUS_PATH, Status};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
-const MAX_REPLY_BYTES: usize = 1 << 20;
+const MAX_REPLY_BYTES: usize = MAX_CHAIN_BYTES;
 
 /// A URL that answered this recently gets a body without another request first.
 const MAX_REPLY_AGE: Duration = Duration::from_secs(60);

@@ -235,8 +235,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 8", "\"version\": 9"))
-            .contains("format version 9")
+        describe_error(&text.replace("\"version\": 9", "\"version\": 10"))
+            .contains("format version 10")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")
