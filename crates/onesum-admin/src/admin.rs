@@ -2,6 +2,7 @@
 
 use onesum_protocol::{DeviceId, RoundNumber, SigningKey, Task, Trust};
 use onesum_quorum::SharedMembers;
+use onesum_state::catalogue::TaskRecord;
 use onesum_state::ledger::{Head, LedgerTrust, RoundLog, read_map, read_revoked_devices};
 use onesum_state::recovery::{History, LedgerMarks, record_log_state};
 use onesum_state::{ClusterAccess, Dependencies, StateError};
@@ -13,8 +14,10 @@ use crate::error::Result;
 /// in which it finds the ledger.
 pub struct Admin {
     pub(crate) dependencies: Dependencies,
-    trust: Trust,
-    receipt_key: SigningKey,
+    pub(crate) trust: Trust,
+    pub(crate) receipt_key: SigningKey,
+    /// `None` for the first task.
+    pub(crate) record: Option<TaskRecord>,
 }
 
 impl Admin {
@@ -39,6 +42,7 @@ impl Admin {
             dependencies,
             trust,
             receipt_key,
+            record: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! `onesum configure`: changes the settings in the cluster map.
 
-use onesum_storage::{ClusterMap, StoreId};
+use onesum_storage::{ClusterMap, StoreId, TaskSettings};
 
 use crate::VerifiedLedger;
 use crate::error::{AdminError, Result};
@@ -31,10 +31,23 @@ impl VerifiedLedger<'_> {
                 return Err(AdminError::OwnEndpointDropped(dropped.clone()));
             }
         }
-        let apply_change = |map: &mut ClusterMap| {
-            let task = &mut map.task;
+        let apply_settings = |map: &mut ClusterMap| {
+            let task = match &self.admin.record {
+                None => &mut map.task,
+                Some(record) => {
+                    (map.created_tasks.entry(record.compute_id().0.0)).or_insert(TaskSettings {
+                        round_seconds: record.round_settings.round_seconds,
+                        retained_rounds: record.round_settings.retained_rounds,
+                    })
+                }
+            };
             task.round_seconds = change.round_seconds.unwrap_or(task.round_seconds);
             task.retained_rounds = change.retained_rounds.unwrap_or(task.retained_rounds);
+        };
+        let apply_change = |map: &mut ClusterMap| {
+            if change.round_seconds.is_some() || change.retained_rounds.is_some() {
+                apply_settings(map);
+            }
             if let Some(endpoints) = &change.ledger_endpoints {
                 map.ledger_endpoints.clone_from(endpoints);
             }
@@ -45,5 +58,10 @@ impl VerifiedLedger<'_> {
             Ok(())
         };
         self.change_map(apply_change).await
+    }
+
+    /// Returns the settings in force for this connection's task.
+    pub async fn read_settings(&self) -> Result<onesum_protocol::RoundSettings> {
+        Ok(self.read_head().await?.settings)
     }
 }

@@ -17,6 +17,10 @@ pub(crate) type Result<T, E = AdminError> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum AdminError {
+    #[error("no task has the name or id {0:?}; `onesum task list` shows the tasks")]
+    UnknownTask(String),
+    #[error("the task {0:?} is retired, and has no round left")]
+    TaskEnded(String),
     #[error(transparent)]
     State(#[from] StateError),
     #[error(transparent)]
@@ -93,9 +97,13 @@ pub enum AdminError {
         reason: String,
     },
     #[error(
-        "no store that answers has all files of round {round}, and a disk of {id} may; start {id} on that disk, or restore a backup, or pass --accept-lost-results"
+        "no store that answers has all files of round {round} of the task {task}, and a disk of {id} may; start {id} on that disk, or restore a backup, or pass --accept-lost-results"
     )]
-    ResultsMissing { id: StoreId, round: RoundNumber },
+    ResultsMissing {
+        id: StoreId,
+        round: RoundNumber,
+        task: String,
+    },
     #[error(
         "a store was formatted, and `onesum repair` has not completed since, so {0} may have the only copy of a model or of a result in a gap; start {0} on its disk, or pass --accept-lost-results"
     )]

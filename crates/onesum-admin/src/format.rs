@@ -119,6 +119,7 @@ impl Admin {
             ledger_endpoints: self.get_endpoints().to_vec(),
             next_store_id: StoreId(last_id.map_or(0, |id| id.0.saturating_add(1))),
             stores,
+            created_tasks: BTreeMap::new(),
             task: TaskSettings {
                 round_seconds: plan.round_seconds,
                 retained_rounds: plan.retained_rounds,

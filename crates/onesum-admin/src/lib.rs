@@ -21,6 +21,7 @@ mod repair;
 mod revocations;
 mod rounds;
 mod stores;
+mod tasks;
 mod unrepaired;
 mod verified_ledger;
 

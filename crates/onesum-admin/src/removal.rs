@@ -7,6 +7,7 @@ use onesum_protocol::{Certificate, Document, Outcome};
 use onesum_state::blobs::{
     OUTCOMES, RESULTS, list_archive_directories, list_result_names, parse_round,
 };
+use onesum_state::ledger::build_task_prefix;
 use onesum_storage::{BlobStore, ClusterMap, RepairReport, StoreId, StoreOptions, StoreSet};
 
 use crate::error::{AdminError, Result};
@@ -57,10 +58,8 @@ impl VerifiedLedger<'_> {
         // The only store of an archive must answer, since it is needed for a majority.
         planned_blobs.list(RESULTS).await?;
         if must_check {
-            self.require_complete_archive(&planned_blobs, id).await?;
-            if !planned_blobs.read_listing(RESULTS).await?.is_complete {
-                self.require_repaired_archive(id).await?;
-            }
+            let may_lack_files = !planned_blobs.read_listing(RESULTS).await?.is_complete;
+            (self.check_archive(&planned_blobs, &planned, id, may_lack_files)).await?;
         }
 
         self.change_map(start_removal).await?;
@@ -75,8 +74,7 @@ impl VerifiedLedger<'_> {
             let mut remaining = copied_map.clone();
             remaining.finish_removal(id)?;
             let stores = StoreSet::open(&remaining, opener.clone(), StoreOptions::default())?;
-            (self.require_complete_archive(&BlobStore::new(stores), id)).await?;
-            self.require_repaired_archive(id).await?;
+            (self.check_archive(&BlobStore::new(stores), &remaining, id, true)).await?;
         }
         let finish_removal = |map: &mut ClusterMap| match is_removed(map) {
             true => Ok(()),
@@ -88,16 +86,44 @@ impl VerifiedLedger<'_> {
         Ok(report)
     }
 
-    /// Fails if store `id` may have the last copy of a file that the ledger does not name.
-    async fn require_repaired_archive(&self, id: StoreId) -> Result<()> {
-        let head = self.read_head().await?;
-        let (task, pending_round) = (&head.trust.task, head.pending_round());
-        let has_gap = task.count_rounds_before(pending_round) + 1 < pending_round.0;
-        let has_unnamed_files = has_gap || head.trust.has_models != Some(false);
-        match has_unnamed_files && self.admin.read_unrepaired_version().await?.is_some() {
+    /// Fails if `blobs`, which has the stores of `map`, lacks a file of any task. With `may_lack_files`, it also
+    /// fails if store `id` may have the last copy of a file that the ledger does not name.
+    async fn check_archive(
+        &self,
+        blobs: &BlobStore,
+        map: &ClusterMap,
+        id: StoreId,
+        may_lack_files: bool,
+    ) -> Result<()> {
+        self.require_complete_archive(blobs, id).await?;
+        let mut has_unnamed_files = self.has_unnamed_files().await?;
+        for record in self.list_created_tasks().await? {
+            let task = self.admin.connect_task(&record).await?;
+            let task = task.verify_ledger().await?;
+            let task_blobs = blobs.with_prefix(&build_task_prefix(record.compute_id()));
+            task_blobs.stores().apply_map(map)?;
+            task_blobs.stores().skip_silent_stores();
+            task.require_complete_archive(&task_blobs, id).await?;
+            has_unnamed_files |= task.has_unnamed_files().await?;
+        }
+        match may_lack_files
+            && has_unnamed_files
+            && self.admin.read_unrepaired_version().await?.is_some()
+        {
             true => Err(AdminError::ArchiveUnrepaired(id)),
             false => Ok(()),
         }
+    }
+
+    /// Whether the task may have models, or certificates in a gap.
+    async fn has_unnamed_files(&self) -> Result<bool> {
+        let head = self.read_head().await?;
+        let (task, pending_round) = (&head.trust.task, head.pending_round());
+        let has_gap = task.count_rounds_before(pending_round) + 1 < pending_round.0;
+        let mut versions = self.admin.record.iter().flat_map(|record| &record.versions);
+        Ok(has_gap
+            || head.trust.has_models != Some(false)
+            || versions.any(|one| !one.definition.spec.trainer_keys.is_empty()))
     }
 
     /// Fails if `blobs` lacks the certificate or a retained file of a finished round. Even a store
@@ -129,7 +155,11 @@ impl VerifiedLedger<'_> {
         complete.extend(outcomes.filter(has_files).map(Outcome::round));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {
-            Err(AdminError::ResultsMissing { id, round })
+            Err(AdminError::ResultsMissing {
+                id,
+                round,
+                task: self.admin.task_name().into(),
+            })
         })
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_state::blobs::{
-    RESULTS, list_archive_directories, list_round_blobs, needs_repair, parse_round,
+    CATALOGUE, RESULTS, list_archive_directories, list_round_blobs, needs_repair, parse_round,
 };
-use onesum_state::ledger::RoundLog;
+use onesum_state::ledger::{RoundLog, build_task_prefix};
 use onesum_state::recovery::archive_log_state;
 use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, RepairReport,
@@ -25,34 +25,25 @@ pub enum RepairMode {
 }
 
 impl VerifiedLedger<'_> {
-    /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
+    /// Copies each result and certificate of every task to every store of the archive that lacks an intact copy, and
     /// gives each blob of an unfinished round its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
         let unrepaired_version = self.admin.read_unrepaired_version().await?;
-        let (head, blobs) = (self.fetch_head().await?, self.admin.get_blobs());
-        let pending_round = head.pending_round();
-        // The stores are ahead of a ledger that was lost or rolled back.
-        let results = blobs.list(RESULTS).await?;
-        let last_round = (results.iter().filter_map(parse_round)).fold(pending_round, Ord::max);
-        let mut total = self.repair_checkpoints(mode).await?;
-        for directory in list_archive_directories(blobs, &head.trust.task, last_round).await? {
-            let is_needed = |name: &_| needs_repair(&head, name);
-            let report = match mode {
-                RepairMode::List => blobs.repair_where(&directory, is_needed).await?,
-                RepairMode::Scrub => blobs.scrub_where(&directory, is_needed).await?,
-            };
-            total.copied_count += report.copied_count;
-            total.failed_count += report.failed_count;
-            total.unreachable_draining_store = total
-                .unreachable_draining_store
-                .or(report.unreachable_draining_store);
-            total
-                .unreachable_backends
-                .extend(report.unreachable_backends);
-            total
-                .unrecoverable
-                .extend(select_listed(blobs, report.unrecoverable).await?);
+        let (mut total, blobs) = (self.repair_task(mode).await?, self.admin.get_blobs());
+        for record in self.list_created_tasks().await? {
+            let task = self.admin.connect_task(&record).await?;
+            let mut report = task.verify_ledger().await?.repair_task(mode).await?;
+            for name in &mut report.unrecoverable {
+                name.directory
+                    .insert_str(0, &build_task_prefix(record.compute_id()));
+            }
+            add_report(&mut total, report);
         }
+        add_report(
+            &mut total,
+            repair_directory(blobs, CATALOGUE, mode, |_| true).await?,
+        );
+        let head = self.read_head().await?;
         // A failure shows below, with its store.
         if let Err(error) = archive_log_state(&*self.marks.ledger, blobs).await {
             tracing::debug!(%error, "cannot write the log's state to the stores");
@@ -69,6 +60,24 @@ impl VerifiedLedger<'_> {
             && total.unreachable_draining_store.is_none()
         {
             self.admin.record_repair(version).await?;
+        }
+        Ok(total)
+    }
+
+    /// Repairs the blobs of this connection's task.
+    async fn repair_task(&self, mode: RepairMode) -> Result<RepairReport> {
+        let (head, blobs) = (self.fetch_head().await?, self.admin.get_blobs());
+        // The stores are ahead of a ledger that was lost or rolled back.
+        let results = blobs.list(RESULTS).await?;
+        let last_round =
+            (results.iter().filter_map(parse_round)).fold(head.pending_round(), Ord::max);
+        let mut total = self.repair_checkpoints(mode).await?;
+        for directory in list_archive_directories(blobs, &head.trust.task, last_round).await? {
+            let is_needed = |name: &_| needs_repair(&head, name);
+            add_report(
+                &mut total,
+                repair_directory(blobs, &directory, mode, is_needed).await?,
+            );
         }
         Ok(total)
     }
@@ -112,6 +121,29 @@ impl VerifiedLedger<'_> {
         }
         Ok(locations)
     }
+}
+
+async fn repair_directory(
+    blobs: &BlobStore,
+    directory: &str,
+    mode: RepairMode,
+    is_needed: impl Fn(&BlobName) -> bool,
+) -> Result<RepairReport> {
+    let mut report = match mode {
+        RepairMode::List => blobs.repair_where(directory, is_needed).await?,
+        RepairMode::Scrub => blobs.scrub_where(directory, is_needed).await?,
+    };
+    report.unrecoverable = select_listed(blobs, report.unrecoverable).await?;
+    Ok(report)
+}
+
+fn add_report(total: &mut RepairReport, report: RepairReport) {
+    total.copied_count += report.copied_count;
+    total.failed_count += report.failed_count;
+    total.unreachable_draining_store =
+        (total.unreachable_draining_store).or(report.unreachable_draining_store);
+    (total.unreachable_backends).extend(report.unreachable_backends);
+    total.unrecoverable.extend(report.unrecoverable);
 }
 
 /// Drops the names that a running aggregator has deleted since they were listed.

@@ -17,6 +17,9 @@ impl VerifiedLedger<'_> {
     pub async fn close_round(&self, round: RoundNumber) -> Result<()> {
         let plan_close = |head: Arc<Head>| async move {
             let open_round = head.open_round();
+            if head.is_after_end(round) {
+                return Err(AdminError::TaskEnded(self.admin.task_name().into()));
+            }
             if round > open_round {
                 return Err(AdminError::NotOpened { round, open_round });
             }

@@ -83,6 +83,11 @@ impl VerifiedLedger<'_> {
 
     /// Repeats the comparison, and makes the stores follow the head's map.
     pub(crate) async fn fetch_head(&self) -> Result<Head> {
+        if self.admin.has_ended() {
+            let head = self.read_head().await?;
+            self.marks.stores.apply_map(&head.map.value)?;
+            return Ok(head);
+        }
         let held_marks = fetch_marks(&self.marks).await?;
         Ok(self.marks.reconcile_ledger(&held_marks).await?)
     }

@@ -224,6 +224,10 @@ impl Announcer {
         // `onesum close` can pass the lookahead.
         (head.open_round().0.min(end.0 - 1)..end.0)
             .map(RoundNumber)
-            .find(|&round| head.links.has_epoch_link() && self.announcements.get(round).is_none())
+            .find(|&round| {
+                head.links.has_epoch_link()
+                    && !head.is_after_end(round)
+                    && self.announcements.get(round).is_none()
+            })
     }
 }

@@ -69,7 +69,8 @@ impl CheckIns {
             })
         };
         let intake_times_ms = iter::once(remaining_ms).chain(later_times_ms);
-        ((0..DESCRIPTOR_LOOKAHEAD).zip(intake_times_ms))
+        let round_count = head.last_round.map_or(DESCRIPTOR_LOOKAHEAD, |_| 1);
+        ((0..round_count).zip(intake_times_ms))
             .map_while(describe_round)
             .collect()
     }

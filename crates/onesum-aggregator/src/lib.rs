@@ -16,6 +16,8 @@
 //! | `status` | The status and the metrics. |
 //! | `memory`, `staging_quotas` | Divide the memory budget. |
 //! | `ingest` | A submitting device's calls: admission, staging within a fixed budget, and the check of each proof. |
+//! | `catalogue` | The list of tasks, which follows the replicas' log, and a delegate's requests. |
+//! | `retirement` | Lets the open round of a retired task be its last. |
 //! | `check_in` | The coming rounds, for devices that have none yet. |
 //! | `models`, `model_files` | The trainer's calls, and the files that it publishes. |
 //! | `round` | The leader, the intake time and the deadline. |
@@ -33,6 +35,7 @@
 
 mod announcements;
 mod batches;
+mod catalogue;
 mod check_in;
 mod commit;
 mod config;
@@ -59,6 +62,7 @@ mod registry;
 mod replica_probe;
 mod request_error;
 mod results;
+mod retirement;
 mod round;
 mod service;
 mod staging_quotas;

@@ -14,7 +14,7 @@ use crate::request_error::RequestError;
 pub(crate) struct Lifecycle {
     /// Cancelled when the process is asked to stop.
     pub draining: CancellationToken,
-    is_started: AtomicBool,
+    started: CancellationToken,
     has_failed: AtomicBool,
     /// Why the process does not finish starting, if its ledger is the cause.
     pub ledger_mismatch: Mutex<Option<LedgerMismatch>>,
@@ -24,7 +24,7 @@ impl Lifecycle {
     pub fn new(draining: CancellationToken) -> Self {
         Self {
             draining,
-            is_started: false.into(),
+            started: CancellationToken::new(),
             has_failed: false.into(),
             ledger_mismatch: Mutex::default(),
         }
@@ -41,11 +41,15 @@ impl Lifecycle {
 
     /// Whether the revocations are loaded, and the ledger has been checked against the replicas.
     pub fn is_started(&self) -> bool {
-        self.is_started.load(Acquire)
+        self.started.is_cancelled()
     }
 
     pub fn mark_started(&self) {
-        self.is_started.store(true, Release);
+        self.started.cancel();
+    }
+
+    pub async fn wait_until_started(&self) {
+        self.started.cancelled().await;
     }
 }
 
@@ -102,10 +106,15 @@ pub(crate) enum Unready {
     RolledBack,
     #[error("the enclave has not announced the open round")]
     NotAnnounced,
+    #[error("the task is retired, and takes no more uploads; its results remain available")]
+    Retired,
 }
 
 impl From<Unready> for RequestError {
     fn from(reason: Unready) -> Self {
-        Self::new(ErrorCode::Unavailable, reason)
+        match reason {
+            Unready::Retired => Self::new(ErrorCode::TaskRetired, reason),
+            _ => Self::new(ErrorCode::Unavailable, reason),
+        }
     }
 }

@@ -236,7 +236,7 @@ impl Maintenance {
     }
 
     async fn scrub_random_rounds(&self, head: &Head) -> Result<()> {
-        let [certified_round, retained_round] = [u64::MAX, head.map.value.task.retained_rounds]
+        let [certified_round, retained_round] = [u64::MAX, head.settings.retained_rounds]
             .map(|max_age| self.draw_finished_round(head, max_age));
         let directories = [
             certified_round.map(build_outcome_directory),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use onesum_protocol::{Digest, TaskId, Trust, UrlKey};
 use onesum_quorum::Quorum;
+use onesum_state::catalogue::TaskRecord;
 use onesum_state::ledger::{LedgerFeed, Revocations, TaskFeed, TaskLedger, build_task_prefix};
 use onesum_state::metered::CallMeter;
 use onesum_state::retry::FailureLog;
@@ -15,6 +16,7 @@ use prometheus::Registry;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::catalogue::RecordSender;
 use crate::config::Settings;
 use crate::error::{AggregatorError, Result};
 use crate::ingest::{SpillFile, Staging};
@@ -51,6 +53,8 @@ pub(crate) struct NodeContext {
     pub store_probe: Arc<StoreProbe>,
     /// The epoch in which the first task has compared the deployment's records with the replicas.
     pub checked_epoch: watch::Sender<Option<Digest>>,
+    /// The first task keeps it current.
+    pub task_records: RecordSender,
     /// The reporter of each running task but the first.
     pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
 }
@@ -59,6 +63,8 @@ pub(crate) struct NodeContext {
 pub(crate) struct TaskContext {
     /// The label of its metrics. The first task has none, and no prefix in the ledger or the stores.
     pub name: Option<String>,
+    /// Whether the task has ended, so that it serves only its results.
+    pub is_read_only: bool,
     pub trust: Trust,
     pub url_key: UrlKey,
     pub has_models: bool,
@@ -103,6 +109,7 @@ impl NodeContext {
             metrics_registry: call_metrics.registry,
             draining: CancellationToken::new(),
             checked_epoch: watch::Sender::default(),
+            task_records: RecordSender::default(),
             later_reporters: Arc::default(),
             settings,
             ledger,
@@ -117,6 +124,25 @@ impl NodeContext {
     /// Returns the context of the deployment's first task.
     pub fn open_first_task(&self) -> Result<TaskContext> {
         self.open_task(None, self.settings.trust.clone())
+    }
+
+    /// Returns the context of a created task. See [`Self::open_task`].
+    pub fn open_created_task(&self, record: &TaskRecord) -> Result<TaskContext> {
+        let trust = record.derive_trust(&self.settings.trust)?;
+        Ok(TaskContext {
+            is_read_only: record.has_ended,
+            ..self.open_task(Some(record.name().into()), trust)?
+        })
+    }
+
+    /// Returns the record of the created task `task_id`, as the ledger last had it.
+    pub fn find_record(&self, task_id: TaskId) -> Option<TaskRecord> {
+        self.task_records
+            .borrow()
+            .as_ref()?
+            .records
+            .get(&task_id)
+            .cloned()
     }
 
     /// Returns the context of the task of `trust`. Only the first task has no `name`. It fails if the memory
@@ -160,6 +186,7 @@ impl NodeContext {
             staging: staging.into(),
             feed: self.feed.add_task(key_prefix),
             failures: FailureLog::new(metrics.step_failures.clone()),
+            is_read_only: false,
             name,
             trust,
             ledger,

@@ -21,6 +21,8 @@ const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
 const MAX_WRITE_OUTAGE: Duration = MAX_VIEW_AGE;
 
 pub(crate) struct Readiness {
+    /// Whether the task has ended, so that no job but the follower runs.
+    pub is_read_only: bool,
     pub lifecycle: Arc<Lifecycle>,
     pub view: Arc<LedgerView>,
     pub commit_progress: Arc<CommitProgress>,
@@ -67,6 +69,14 @@ impl Readiness {
         Ok(())
     }
 
+    /// Like [`Self::check_readiness`], but a retired task counts as ready, since it serves its results.
+    pub fn check_health(&self) -> Result<(), Unready> {
+        match self.check_readiness() {
+            Err(Unready::Retired) => Ok(()),
+            result => result,
+        }
+    }
+
     /// Like [`Self::check_readiness`], but ignores failed writes of the clock, which only another one clears.
     pub fn check_clock_preconditions(&self) -> Result<(), Unready> {
         if self.lifecycle.draining.is_cancelled() {
@@ -74,6 +84,11 @@ impl Readiness {
         }
         if self.lifecycle.has_failed() {
             return Err(Unready::Failed);
+        }
+        match (self.is_read_only, self.lifecycle.is_started()) {
+            (true, true) => return Err(Unready::Retired),
+            (true, false) => return Err(Unready::Starting),
+            (false, _) => {}
         }
         let head = self.view.head();
         let awaits_recovery = head
@@ -116,6 +131,9 @@ impl Readiness {
         }
         if (self.is_staging_failing)() {
             return Err(Unready::SpillFailing);
+        }
+        if head.is_after_end(head.find_presented_round()) {
+            return Err(Unready::Retired);
         }
         (self
             .announcements

@@ -1,5 +1,7 @@
 //! Starts, restarts and stops the runtime of each task, and passes each request to the one that its path names.
 //!
+//! The catalogue decides which tasks run. One that has ended gets a runtime only while it has requests.
+//!
 //! A runtime is never reused. Its successor has a new process id and reads the ledger anew, like a new process.
 
 use std::collections::BTreeMap;
@@ -12,41 +14,64 @@ use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::BoxFuture;
-use onesum_protocol::{TaskId, Trust};
+use onesum_protocol::TaskId;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::catalogue::CATALOGUE_PATH;
 use onesum_state::StateError;
+use onesum_state::catalogue::TaskRecord;
 use onesum_state::retry::RETRY_INTERVAL;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use crate::catalogue::LoadedRecords;
 use crate::error::{AggregatorError, Result};
-use crate::http::{find_url_key, reject_stopped_task};
+use crate::http::{reject_stopped_task, split_task_path};
 use crate::node::{NodeContext, TaskContext};
+use crate::request_error::{RequestError, RequestResult};
 use crate::task_runtime::TaskRuntime;
 
 /// How long a task that has failed stays stopped.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 
+/// How long an ended task keeps its runtime after its last request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The most ended tasks that have a runtime at once.
+const MAX_READ_ONLY_COUNT: usize = 4;
+
+/// How long a request waits for the runtime of an ended task, before it is told to retry.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The hash of a URL key, so that the time of a lookup reveals no common prefix.
+type KeyHash = [u8; 32];
+
 /// Background work that the caller must run concurrently. An error means that the process must exit.
 pub type Job = BoxFuture<'static, Result<(), AggregatorError>>;
 
 /// The tasks that one aggregator serves. Clones share them.
-///
-/// It always has the deployment's first task. No command creates another yet, so only tests start one.
 #[derive(Clone)]
 pub struct TaskRegistry(Arc<Shared>);
 
 struct Shared {
     node: Arc<NodeContext>,
     first: Arc<Entry>,
-    /// By the hash of the URL key, so that the time of a lookup reveals no common prefix.
-    later: RwLock<BTreeMap<[u8; 32], Arc<Entry>>>,
+    later: RwLock<LaterTasks>,
     jobs: UnboundedSender<Job>,
 }
 
+#[derive(Default)]
+struct LaterTasks {
+    /// Every task of the catalogue.
+    ids: BTreeMap<KeyHash, TaskId>,
+    /// Those that have a runtime.
+    entries: BTreeMap<TaskId, Arc<Entry>>,
+}
+
 struct Entry {
+    last_used: Mutex<Instant>,
     context: Arc<TaskContext>,
     current: Mutex<Arc<RunningTask>>,
     /// Cancelled when the task leaves the registry.
@@ -72,47 +97,8 @@ impl TaskRegistry {
             jobs,
         }));
         registry.send_job(registry.clone().supervise_task(first));
+        registry.send_job(registry.clone().follow_catalogue());
         Ok((registry, receiver))
-    }
-
-    /// Starts to serve the task of `trust`, which the replicas' log must have. `name` labels its metrics.
-    ///
-    /// It fails, and changes nothing, if the memory budget
-    /// is too small, or if a running task has the same name, id or URL key.
-    pub fn start_task(&self, name: &str, trust: Trust) -> Result<(), AggregatorError> {
-        let (node, mut later) = (&self.0.node, self.0.later.write());
-        let entries = Vec::from_iter([&self.0.first].into_iter().chain(later.values()).cloned());
-        let has_conflict = entries.iter().map(|entry| &entry.context).any(|other| {
-            other.name.as_deref().unwrap_or_default() == name
-                || other.trust.task.id() == trust.task.id()
-        });
-        if has_conflict {
-            return Err(AggregatorError::Config(format!(
-                "cannot start task {name:?}: a running task has its name, id or url_key"
-            )));
-        }
-        let entry = Entry::new(node, node.open_task(Some(name.into()), trust)?);
-        later.insert(
-            hash_url_key(&entry.context.url_key.to_segment()),
-            entry.clone(),
-        );
-        self.send_job(self.clone().supervise_task(entry));
-        Ok(())
-    }
-
-    /// Stops serving a task that [`Self::start_task`] has started, as a crash would, and returns its memory
-    /// to the others. Returns `false` if there is none.
-    pub fn stop_task(&self, task_id: TaskId) -> bool {
-        let mut later = self.0.later.write();
-        let has_id = |_: &_, entry: &mut Arc<Entry>| entry.context.trust.task.id() == task_id;
-        let Some((_, entry)) = later.extract_if(.., has_id).next() else {
-            return false;
-        };
-        let current = entry.current.lock();
-        entry.removed.cancel();
-        self.0.node.later_reporters.lock().remove(&task_id);
-        drop(current);
-        true
     }
 
     pub(crate) fn build_router(&self) -> Router {
@@ -121,18 +107,127 @@ impl TaskRegistry {
             .with_state(self.clone())
     }
 
-    /// Returns the current runtime of the task with `url_key`, or of the first task.
+    /// Returns the current runtime of the created task `task_id`, or of the first task.
     #[cfg(test)]
-    pub(crate) fn get_runtime(&self, url_key: Option<&str>) -> Arc<TaskRuntime> {
-        self.select_task(url_key).runtime.clone()
+    pub(crate) fn find_runtime(&self, task_id: Option<TaskId>) -> Option<Arc<TaskRuntime>> {
+        let entry = match task_id {
+            Some(task_id) => self.0.later.read().entries.get(&task_id)?.clone(),
+            None => self.0.first.clone(),
+        };
+        Some(entry.current.lock().runtime.clone())
     }
 
-    /// The first task also answers every path that names no task.
-    fn select_task(&self, url_key: Option<&str>) -> Arc<RunningTask> {
-        let later = self.0.later.read();
-        let entry =
-            (url_key.filter(|_| !later.is_empty())).and_then(|key| later.get(&hash_url_key(key)));
-        entry.unwrap_or(&self.0.first).current.lock().clone()
+    /// Never returns. It also repeats a start that has failed, and stops idle runtimes of ended tasks.
+    async fn follow_catalogue(self) -> Result<()> {
+        let mut receiver = self.0.node.task_records.subscribe();
+        loop {
+            let loaded = receiver.borrow_and_update().clone();
+            if let Some(loaded) = loaded {
+                self.apply_records(&loaded);
+            }
+            let _elapsed = timeout(FAILURE_DELAY, receiver.changed()).await;
+        }
+    }
+
+    /// Runs exactly the tasks of `loaded` that have not ended.
+    fn apply_records(&self, loaded: &LoadedRecords) {
+        let (url_key, mut later) = (self.0.first.context.url_key, self.0.later.write());
+        if later.ids.len() != loaded.records.len() {
+            let hash_key = |task_id| hash_url_key(&url_key.for_task(task_id).to_segment());
+            later.ids = (loaded.records.keys().map(|&id| (hash_key(id), id))).collect();
+        }
+        let is_outdated = |task_id: &TaskId, entry: &mut Arc<Entry>| {
+            let is_read_only = entry.context.is_read_only;
+            (loaded.records.get(task_id)).is_none_or(|record| record.has_ended != is_read_only)
+                || (is_read_only && entry.last_used.lock().elapsed() >= IDLE_TIMEOUT)
+        };
+        (later.entries.extract_if(.., is_outdated)).for_each(|(_, entry)| entry.stop(&self.0.node));
+        for (task_id, record) in loaded
+            .records
+            .iter()
+            .filter(|(_, record)| !record.has_ended)
+        {
+            if !later.entries.contains_key(task_id)
+                && let Err(error) = self.start_task(&mut later, record)
+            {
+                let error = format!("cannot start task {}: {error}", record.name());
+                (self.0.first.context.failures).report_failure("start task", &error);
+            }
+        }
+    }
+
+    fn start_task(&self, later: &mut LaterTasks, record: &TaskRecord) -> Result<Arc<Entry>> {
+        let entry = Entry::new(&self.0.node, self.0.node.open_created_task(record)?);
+        later.entries.insert(record.compute_id(), entry.clone());
+        self.send_job(self.clone().supervise_task(entry.clone()));
+        Ok(entry)
+    }
+
+    /// Returns the runtime that answers `path`. The first task answers for the catalogue, and for a path
+    /// that names no task.
+    async fn select_task(&self, path: &str) -> RequestResult<Arc<RunningTask>> {
+        let get_first = || self.0.first.current.lock().clone();
+        let Some((url_key, rest)) = split_task_path(path)
+            .filter(|(key, _)| !self.0.first.context.url_key.matches_segment(key))
+        else {
+            return Ok(get_first());
+        };
+        let find_id = || self.0.later.read().ids.get(&hash_url_key(url_key)).copied();
+        if find_id().is_none() {
+            // Another node may just have created the task.
+            let requests = get_first().runtime.build_catalogue_requests();
+            requests.refresh_records().await?;
+            self.apply_latest_records();
+        }
+        let task_id = find_id().ok_or_else(crate::http::reject_route)?;
+        if rest.starts_with(&CATALOGUE_PATH[1..]) {
+            return Ok(get_first());
+        }
+        let entry = self.0.later.read().entries.get(&task_id).cloned();
+        let entry = entry.map_or_else(|| self.open_on_demand(task_id), Ok)?;
+        let running = entry.current.lock().clone();
+        if entry.context.is_read_only {
+            *entry.last_used.lock() = Instant::now();
+            let _elapsed = timeout(
+                OPENING_TIMEOUT,
+                running.runtime.lifecycle.wait_until_started(),
+            )
+            .await;
+        }
+        Ok(running)
+    }
+
+    fn apply_latest_records(&self) {
+        let loaded = self.0.node.task_records.borrow().clone();
+        let is_new =
+            |loaded: &Arc<LoadedRecords>| loaded.records.len() != self.0.later.read().ids.len();
+        if let Some(loaded) = loaded.filter(is_new) {
+            self.apply_records(&loaded);
+        }
+    }
+
+    /// Starts a task that has ended, in place of the one that has been idle longest, or one whose start has failed.
+    fn open_on_demand(&self, task_id: TaskId) -> RequestResult<Arc<Entry>> {
+        let record = (self.0.node.find_record(task_id)).ok_or_else(crate::http::reject_route)?;
+        let mut later = self.0.later.write();
+        if let Some(entry) = later.entries.get(&task_id) {
+            return Ok(entry.clone());
+        }
+        let read_only = (later.entries.iter()).filter(|(_, entry)| entry.context.is_read_only);
+        if record.has_ended
+            && read_only.clone().count() >= MAX_READ_ONLY_COUNT
+            && let Some((&oldest_id, _)) =
+                read_only.min_by_key(|(_, entry)| *entry.last_used.lock())
+            && let Some(oldest) = later.entries.remove(&oldest_id)
+        {
+            oldest.stop(&self.0.node);
+        }
+        (self.start_task(&mut later, &record)).map_err(|error| {
+            RequestError::new(
+                ErrorCode::Unavailable,
+                format!("this aggregator cannot serve the task: {error}"),
+            )
+        })
     }
 
     fn send_job(&self, job: impl Future<Output = Result<()>> + Send + 'static) {
@@ -154,7 +249,7 @@ impl TaskRegistry {
                     false
                 }
                 // The supervisor of a process whose only task fails must see that.
-                _ if error.is_confined_to_task() && !self.0.later.read().is_empty() => {
+                _ if error.is_confined_to_task() && !self.0.later.read().entries.is_empty() => {
                     tracing::error!(task, %error, "the task has failed, and will restart");
                     entry.context.metrics.task_failures.inc();
                     true
@@ -205,10 +300,20 @@ impl Entry {
     fn new(node: &Arc<NodeContext>, context: TaskContext) -> Arc<Self> {
         let (context, removed) = (Arc::new(context), CancellationToken::new());
         Arc::new(Self {
+            last_used: Mutex::new(Instant::now()),
             current: Mutex::new(RunningTask::new(node, &context, &removed)),
             context,
             removed,
         })
+    }
+
+    /// Ends the task's jobs and requests, as a crash would.
+    fn stop(&self, node: &NodeContext) {
+        let _no_restart = self.current.lock();
+        self.removed.cancel();
+        node.later_reporters
+            .lock()
+            .remove(&self.context.trust.task.id());
     }
 
     fn replace_runtime(&self, node: &Arc<NodeContext>) -> Arc<RunningTask> {
@@ -228,7 +333,7 @@ impl RunningTask {
     ) -> Arc<Self> {
         let runtime = TaskRuntime::new(node.clone(), context.clone());
         let reporter = runtime.build_reporter();
-        if !context.is_first() {
+        if !context.is_first() && !context.is_read_only {
             (node.later_reporters.lock()).insert(context.trust.task.id(), reporter.clone());
         }
         Arc::new(Self {
@@ -240,7 +345,19 @@ impl RunningTask {
 }
 
 async fn route_request(State(registry): State<TaskRegistry>, request: Request) -> Response {
-    let running = registry.select_task(find_url_key(request.uri().path()));
+    let running = match registry.select_task(request.uri().path()).await {
+        Ok(running) => running,
+        Err(error) => {
+            return registry
+                .0
+                .first
+                .current
+                .lock()
+                .runtime
+                .build_error_replies()
+                .finish_reply(error.into_response());
+        }
+    };
     let response = running.router.clone().oneshot(request);
     match running.stopped.run_until_cancelled(response).await {
         Some(response) => response.into_response(),
@@ -248,6 +365,6 @@ async fn route_request(State(registry): State<TaskRegistry>, request: Request) -
     }
 }
 
-fn hash_url_key(segment: &str) -> [u8; 32] {
+fn hash_url_key(segment: &str) -> KeyHash {
     blake3::hash(segment.as_bytes()).into()
 }

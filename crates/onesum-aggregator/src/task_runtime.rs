@@ -7,16 +7,16 @@ use axum::Router;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use onesum_state::StateError;
-use onesum_state::ledger::{
-    Duty, LedgerFollower, LedgerTrust, LedgerView, ProcessId, open_later_task,
-};
+use onesum_state::catalogue::open_task;
+use onesum_state::ledger::{Duty, LedgerFollower, LedgerTrust, LedgerView, ProcessId};
 use onesum_state::recovery::{History, LedgerMarks};
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::CheckpointStore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::announcements::{Announcements, Announcer};
 use crate::batches::{BatchStore, Feeder};
+use crate::catalogue::{CatalogueFollower, CatalogueRequests};
 use crate::check_in::CheckIns;
 use crate::commit::{
     CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts, Watermarks,
@@ -27,7 +27,7 @@ use crate::finalize::{CheckpointAdder, CheckpointLoss, Finalizer, OutcomeBuilder
 use crate::http::{ErrorReplies, Handlers, build_router};
 use crate::ingest::{Admission, Load, Submissions, Validation, compute_max_upload_size};
 use crate::lease::{Lease, MIN_STALL_TIMEOUT};
-use crate::ledger_checks::LedgerChecks;
+use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
 use crate::link_completer::LinkCompleter;
 use crate::maintenance::Maintenance;
@@ -38,6 +38,7 @@ use crate::readiness::Readiness;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, Reconciler, WitnessChecker};
 use crate::replica_probe::ReplicaProbe;
 use crate::results::{Archive, Downloads, RefusalReader, RowReader};
+use crate::retirement::RetirementFollower;
 use crate::round::{RoundTimer, Scheduler, UploadLosses};
 use crate::status::{MemberHistory, StatusReporter};
 
@@ -150,8 +151,14 @@ impl TaskRuntime {
                 .wait_for(Option::is_some)
                 .await
                 .map(|epoch| *epoch);
-            match open_later_task(&*task.ledger, &task.trust).await {
-                Ok(Some(links)) if checked.is_ok_and(|epoch| epoch == Some(links.epoch_digest)) => {
+            let Some(record) = self.node.find_record(task.trust.task.id()) else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            match open_task(&*task.ledger, &task.blobs, &task.trust, &record).await {
+                Ok(Some(head))
+                    if checked.is_ok_and(|epoch| epoch == Some(head.links.epoch_digest)) =>
+                {
                     return Ok(());
                 }
                 Ok(_) | Err(StateError::EpochChanged) => sleep(RETRY_INTERVAL).await,
@@ -229,11 +236,6 @@ impl TaskRuntime {
             pins: Default::default(),
             detached_reads: Default::default(),
         };
-        let error_replies = ErrorReplies {
-            reply_counts: self.task.metrics.error_replies.clone(),
-            jitter: self.node.jitter.clone(),
-            failures: self.task.failures.clone(),
-        };
         let check_ins = CheckIns {
             has_models: self.task.has_models,
             wall_clock: self.node.wall_clock.clone(),
@@ -280,12 +282,27 @@ impl TaskRuntime {
                 recorded: Default::default(),
             },
             reporter,
+            catalogue: (self.task.is_first()).then(|| self.build_catalogue_requests().into()),
         };
-        build_router(self.task.url_key, handlers, error_replies)
+        build_router(self.task.url_key, handlers, self.build_error_replies())
+    }
+
+    pub fn build_error_replies(&self) -> ErrorReplies {
+        ErrorReplies {
+            reply_counts: self.task.metrics.error_replies.clone(),
+            jitter: self.node.jitter.clone(),
+            failures: self.task.failures.clone(),
+        }
     }
 
     /// Each job runs until a fatal error.
     pub fn build_jobs(self: &Arc<Self>) -> Vec<BoxFuture<'static, Result<()>>> {
+        if self.task.is_read_only {
+            return vec![
+                self.build_follower().run().err_into().boxed(),
+                self.clone().serve_results().boxed(),
+            ];
+        }
         vec![
             self.build_follower().run().err_into().boxed(),
             self.build_scheduler().run().boxed(),
@@ -299,12 +316,30 @@ impl TaskRuntime {
         ]
     }
 
+    /// The record of an ended task has its last outcome, so no comparison with the replicas can add anything.
+    async fn serve_results(self: Arc<Self>) -> Result<()> {
+        self.view.wait_for(|_| true).await;
+        self.lifecycle.mark_started();
+        let serve_checks = async |absence| loop {
+            self.ledger_checks.wait_for_request(absence).await;
+            self.ledger_checks.complete_check(absence, Instant::now());
+            sleep(Duration::from_millis(1)).await;
+        };
+        tokio::join!(
+            serve_checks(Absence::Outcome),
+            serve_checks(Absence::Record)
+        )
+        .0
+    }
+
     async fn run_watermark_writers(self: Arc<Self>) -> Result<()> {
         self.watermarks.run_writers().await
     }
 
     pub async fn run_monitors(self: Arc<Self>) -> Result<()> {
+        let retirement = self.build_retirement_follower();
         tokio::try_join!(
+            retirement.run(),
             self.run_node_monitors(),
             self.replica_probe
                 .run(&self.task.quorum, &self.view, &self.task.failures),
@@ -327,7 +362,9 @@ impl TaskRuntime {
         if !task.is_first() {
             return Ok(());
         }
+        let catalogue = self.build_catalogue_follower();
         tokio::try_join!(
+            catalogue.follow_ledger(),
             node.ledger_probe.run(&*task.ledger, &task.failures),
             node.store_probe.run(&self.view, &task.failures),
             task.staging.run_spill_probe(&task.failures),
@@ -336,16 +373,17 @@ impl TaskRuntime {
         .map(drop)
     }
 
-    /// Keeps the node's copy of the revocations current, if this is the first task.
-    async fn follow_revocations(&self) -> Result<()> {
-        if self.task.is_first() {
-            (self
-                .node
-                .revocations
-                .follow_changes(&self.view, &self.task.failures))
-            .await?;
+    /// Keeps the node's copy of the revocations and the ledger's catalogue current, if this is the first task.
+    async fn follow_shared_records(&self) -> Result<()> {
+        if !self.task.is_first() {
+            return Ok(());
         }
-        Ok(())
+        let revocations = self
+            .node
+            .revocations
+            .follow_changes(&self.view, &self.task.failures);
+        let catalogue = self.build_catalogue_follower();
+        tokio::try_join!(revocations.err_into(), catalogue.follow_log()).map(drop)
     }
 
     async fn run_congestion_probe(&self) -> Result<()> {
@@ -376,6 +414,7 @@ impl TaskRuntime {
             // Loaded afterwards, since `onesum restore` adds revocations before the ledger is activated.
             let load_changes = || self.node.revocations.load_changes();
             (self.task.failures.retry_step("revocations", load_changes)).await?;
+            self.build_catalogue_follower().import_records().await?;
             let epoch_digest = self.trust.get_links().map(|links| links.epoch_digest);
             self.node.checked_epoch.send_replace(epoch_digest);
         }
@@ -390,7 +429,7 @@ impl TaskRuntime {
             self.build_publisher().run(),
             reconciler.run(),
             confirmer.run(),
-            self.follow_revocations(),
+            self.follow_shared_records(),
         )
         .map(drop)
     }
@@ -409,6 +448,7 @@ impl TaskRuntime {
     fn build_readiness(&self) -> Arc<Readiness> {
         let staging = self.task.staging.clone();
         Arc::new(Readiness {
+            is_read_only: self.task.is_read_only,
             lifecycle: self.lifecycle.clone(),
             view: self.view.clone(),
             commit_progress: self.commit_progress.clone(),
@@ -425,6 +465,42 @@ impl TaskRuntime {
             stores: self.task.blobs.stores().clone(),
             ledger: self.task.ledger.clone(),
             trust: self.trust.clone(),
+            view: self.view.clone(),
+            failures: self.task.failures.clone(),
+        }
+    }
+
+    fn build_catalogue_follower(&self) -> CatalogueFollower {
+        CatalogueFollower {
+            process: self.process,
+            records: self.node.task_records.clone(),
+            trust: self.trust.clone(),
+            ledger: self.task.ledger.clone(),
+            blobs: self.task.blobs.clone(),
+            quorum: self.task.quorum.clone(),
+            view: self.view.clone(),
+            failures: self.task.failures.clone(),
+        }
+    }
+
+    pub fn build_catalogue_requests(&self) -> CatalogueRequests {
+        let node = self.node.clone();
+        CatalogueRequests {
+            records: self.node.task_records.clone(),
+            quorum: self.task.quorum.clone(),
+            view: self.view.clone(),
+            lifecycle: self.lifecycle.clone(),
+            check_capacity: Box::new(move |trust| {
+                node.open_task(Some("planned".into()), trust).map(drop)
+            }),
+        }
+    }
+
+    fn build_retirement_follower(&self) -> RetirementFollower {
+        RetirementFollower {
+            has_models: self.task.has_models,
+            ledger: self.task.ledger.clone(),
+            quorum: self.task.quorum.clone(),
             view: self.view.clone(),
             failures: self.task.failures.clone(),
         }

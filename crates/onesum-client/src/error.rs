@@ -165,6 +165,8 @@ pub enum ClientError {
     #[error("{0}")]
     Receipt(ReceiptError),
     #[error(transparent)]
+    TaskOptions(#[from] crate::TaskOptionsError),
+    #[error(transparent)]
     Device(#[from] DeviceError),
     #[error(transparent)]
     Bundle(#[from] BundleError),

@@ -37,6 +37,7 @@ mod result;
 mod retry;
 mod sample;
 mod schedule;
+mod task_options;
 mod ticket;
 mod update;
 mod urls;
@@ -75,6 +76,7 @@ pub use retry::{
 };
 pub use sample::{CheckReport, RowCheck, SAMPLED_ROW_COUNT, SampleKey};
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
+pub use task_options::{TaskOptions, TaskOptionsError, convert_selection_rate};
 pub use ticket::{
     PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
     prepare_upload_with_threads,
@@ -82,6 +84,8 @@ pub use ticket::{
 pub use urls::{check_urls, join_url};
 pub use witness::{RollbackError, find_unlinked_round, load_latest_trust, record_progress};
 
+#[cfg(feature = "network")]
+mod catalogue;
 #[cfg(feature = "network")]
 mod check;
 #[cfg(feature = "network")]

@@ -59,7 +59,7 @@ pub(crate) fn read_key(path: &Path) -> Result<SigningKey, ClusterError> {
 }
 
 /// Reads the key at `path`, after durably generating it if that file is missing.
-pub(crate) fn read_or_generate_key(path: &Path) -> Result<SigningKey, ClusterError> {
+pub fn read_or_generate_key(path: &Path) -> Result<SigningKey, ClusterError> {
     if !path.exists() {
         let contents = SigningKey::generate().to_file_bytes();
         replace_files(&[path.to_owned()], &contents, Mode::Secret)?;

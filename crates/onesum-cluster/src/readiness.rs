@@ -55,7 +55,8 @@ impl Prober {
         self.probe_aggregator(node).await
     }
 
-    /// Succeeds if the aggregator `node`, which may be on another host, offers an open round.
+    /// Succeeds if the aggregator `node`, which may be on another host, offers an open round of the first task,
+    /// or would if that task were not retired.
     pub async fn probe_aggregator(&self, node: &Node) -> Result<(), String> {
         let url = node
             .url
@@ -72,10 +73,10 @@ impl Prober {
             return Ok(());
         }
         let problem = response.json::<api::Problem>().await;
-        Err(problem.map_or_else(
-            |_| format!("HTTP status {status}"),
-            |problem| problem.detail,
-        ))
+        match problem.map_err(|_| format!("HTTP status {status}"))? {
+            problem if problem.code == api::ErrorCode::TaskRetired => Ok(()),
+            problem => Err(problem.detail),
+        }
     }
 
     /// Returns the status of the aggregator `node`, if it answers.

@@ -63,6 +63,7 @@ impl MapSources<'_> {
         }
         let last_id = stores.keys().copied().chain(records.list_ids()).max();
         let map = ClusterMap {
+            created_tasks: Default::default(),
             cluster_id: (evidence.cluster_id)
                 .unwrap_or_else(|| ClusterId::generate(&mut rand::rng())),
             version: records.compute_map_version(),

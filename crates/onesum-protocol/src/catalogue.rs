@@ -74,6 +74,17 @@ pub enum TaskPhase {
     Ended,
 }
 
+impl TaskPhase {
+    /// Returns the phase of a task that may be retired, and may have no round left.
+    pub fn new(is_retired: bool, has_ended: bool) -> Self {
+        match (is_retired, has_ended) {
+            (_, true) => Self::Ended,
+            (true, false) => Self::Retiring,
+            (false, false) => Self::Active,
+        }
+    }
+}
+
 /// One spec of a created task.
 #[derive(
     Clone,

@@ -248,7 +248,7 @@ pub enum TaskError {
     #[error("{key} in {field} is repeated or is not a strong Ed25519 public key")]
     UnusableKey { field: &'static str, key: PublicKey },
     #[error(
-        "name must have 1 to {} lowercase letters, digits, '-', '_' or '.'",
+        "name must have 1 to {} lowercase letters, digits, '-', '_' or '.', and begin with a letter or digit",
         crate::MAX_TASK_NAME_LENGTH
     )]
     InvalidName,

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::task_spec::is_valid_name;
+use crate::task_spec::check_task_name;
 use crate::{DeviceId, Digest, SELECT_ALL_PPM, Task, TaskError};
 
 const SELECTION_CONTEXT: &str = "onesum v1 selection";
@@ -34,7 +34,7 @@ impl Arm {
 
     pub(crate) fn validate(&self) -> Result<(), TaskError> {
         let has_buckets = self.start_ppm < self.end_ppm && self.end_ppm <= SELECT_ALL_PPM;
-        (has_buckets && is_valid_name(&self.experiment))
+        (has_buckets && check_task_name(&self.experiment).is_ok())
             .then_some(())
             .ok_or(TaskError::InvalidArm)
     }

@@ -17,6 +17,16 @@ pub const FIRST_TASK_NAME: &str = "default";
 /// The limit on a task's `trainer_keys`.
 pub const MAX_TRAINER_KEY_COUNT: usize = 4;
 
+/// Checks the rule of [`TaskSpec::name`]. A name begins with a letter or a digit, so it is safe in a path.
+pub fn check_task_name(name: &str) -> Result<(), TaskError> {
+    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+    (name.len() <= MAX_TASK_NAME_LENGTH
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(is_allowed))
+    .then_some(())
+    .ok_or(TaskError::InvalidName)
+}
+
 /// One version of a created task's settings. The other fields are those of [`TaskParameters`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are those of `TaskParameters`")]
@@ -69,9 +79,7 @@ impl TaskSpec {
         voting_keys: Vec<PublicKey>,
         enrolment_key: PublicKey,
     ) -> Result<(TaskParameters, Layout, Digest), TaskError> {
-        if !is_valid_name(&self.name) {
-            return Err(TaskError::InvalidName);
-        }
+        check_task_name(&self.name)?;
         self.arm.iter().try_for_each(Arm::validate)?;
         if self.trainer_keys.len() > MAX_TRAINER_KEY_COUNT
             || !self.trainer_keys.iter().all(|key| key.is_strong())
@@ -97,11 +105,6 @@ impl TaskSpec {
         let digest = Digest::hash_in_context("onesum v3 created task spec", &contents);
         Ok((parameters, layout, digest))
     }
-}
-
-pub(crate) fn is_valid_name(name: &str) -> bool {
-    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
-    (1..=MAX_TASK_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_allowed)
 }
 
 /// What a device or a server needs, besides its trust file, to take part in a created task.
@@ -145,6 +148,21 @@ pub struct RoundSettings {
     pub round_seconds: u32,
     /// How many of the latest rounds keep their sum and member list. It is at least 1.
     pub retained_rounds: u64,
+}
+
+impl RoundSettings {
+    /// Returns the settings that a cluster map can give.
+    pub const fn new(round_seconds: u32, retained_rounds: u64) -> Self {
+        Self {
+            round_seconds,
+            retained_rounds,
+        }
+    }
+}
+
+impl crate::Document for RoundSettings {
+    const NAME: &'static str = "round settings";
+    const MAGIC: [u8; 4] = *b"1STS";
 }
 
 /// What a delegate signs to change the deployment's tasks. Each request is valid in only one state of its

@@ -19,7 +19,7 @@ use url::Url;
 use zeroize::Zeroizing;
 
 use crate::error::{Result, StateError};
-use crate::ledger::read_map;
+use crate::ledger::{TaskLedger, build_task_prefix, read_map};
 use crate::metered::CallMetrics;
 use crate::replica_addresses::{ReplicaAddresses, connect_replicas};
 
@@ -74,6 +74,20 @@ pub struct Dependencies {
 }
 
 impl Dependencies {
+    /// Returns the parts of the created task of `trust`. These must be the first task's.
+    pub fn for_task(&self, trust: &Trust) -> Self {
+        let task_id = trust.task.id();
+        Self {
+            ledger: Arc::new(TaskLedger::new(self.ledger.clone(), task_id)),
+            ledger_endpoints: self.ledger_endpoints.clone(),
+            blobs: self.blobs.with_prefix(&build_task_prefix(task_id)),
+            quorum: self.quorum.with_trust(trust.clone()),
+            rng: rand::make_rng(),
+            wall_clock: self.wall_clock.clone(),
+            call_metrics: self.call_metrics.clone(),
+        }
+    }
+
     /// Lets a write to `stores` check the map in `ledger`. The metrics are empty.
     pub fn new(
         ledger: Arc<dyn Ledger>,

@@ -17,6 +17,8 @@ pub const BATCHES: &str = "batches";
 pub const RESULTS: &str = "results";
 /// The latest certified state of the replicas' log. Its chain verifies every certificate.
 pub const LOG_STATES: &str = "log-states";
+/// The latest record of each created task. Only the first task has this directory.
+pub const CATALOGUE: &str = "catalogue";
 /// Outcome certificates.
 pub const OUTCOMES: &str = "outcomes";
 

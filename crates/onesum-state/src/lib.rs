@@ -3,6 +3,7 @@
 
 mod access;
 pub mod blobs;
+pub mod catalogue;
 pub mod certificates;
 pub mod error;
 #[cfg(test)]

@@ -11,7 +11,7 @@ use crate::volume::{ClusterId, VolumeId, VolumeLabel};
 use crate::{LedgerId, ParseError, StoreAddress, StoreId, Zone};
 
 /// Begins an encoded map, and names its format.
-const ENCODING_PREFIX: &[u8] = b"onesum cluster map, version 1\n";
+const ENCODING_PREFIX: &[u8] = b"onesum cluster map, version 2\n";
 
 /// All configuration that the nodes of a deployment share.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -28,8 +28,10 @@ pub struct ClusterMap {
     pub stores: BTreeMap<StoreId, StoreRecord>,
     /// The id of the next store that is added. Batch records name stores, so no id is reused.
     pub next_store_id: StoreId,
-    /// The settings of the task.
+    /// The settings of the first task.
     pub task: TaskSettings,
+    /// By task id, the settings that replace those with which a delegate created a task.
+    pub created_tasks: BTreeMap<[u8; 32], TaskSettings>,
 }
 
 /// What the map declares about one store.
@@ -104,12 +106,17 @@ pub enum MapError {
 impl ClusterMap {
     /// Checks the rules that every map in service follows.
     pub fn validate(&self) -> Result<(), MapError> {
-        let counts = [
-            ("the map's version", self.version),
-            ("round_seconds", self.task.round_seconds.into()),
-            ("retained_rounds", self.task.retained_rounds),
-        ];
-        if let Some((field, _)) = counts.into_iter().find(|&(_, count)| count == 0) {
+        let list_counts = |task: &TaskSettings| {
+            [
+                ("round_seconds", task.round_seconds.into()),
+                ("retained_rounds", task.retained_rounds),
+            ]
+        };
+        let tasks = [&self.task].into_iter().chain(self.created_tasks.values());
+        let mut counts = [("the map's version", self.version)]
+            .into_iter()
+            .chain(tasks.flat_map(list_counts));
+        if let Some((field, _)) = counts.find(|&(_, count)| count == 0) {
             return Err(MapError::Zero(field));
         }
         let (mut addresses, mut volume_ids) = (BTreeMap::new(), HashMap::new());

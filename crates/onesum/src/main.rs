@@ -46,6 +46,9 @@ enum Command {
     Recover(commands::recover::Arguments),
     /// Let a replica on a separate host take part in a recovery or a roster change
     Permit(commands::recover::PermitArguments),
+    /// Create, list, reshape and retire tasks, and choose who may
+    #[command(subcommand)]
+    Task(commands::task::Command),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Get a device's credential from an enrolment server
@@ -166,6 +169,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Permit(arguments) => commands::recover::run_permit(arguments),
+        Command::Task(command) => commands::task::run(command),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
         Command::EnrollDevice(arguments) => commands::enroll_device::run(arguments),
         Command::AddAggregator(arguments) => commands::add_node::run_add_aggregator(arguments),

@@ -2,15 +2,17 @@
 
 use std::io::ErrorKind;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::{ErrorCode, TASKS_PATH};
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
+use onesum_state::ledger::LedgerView;
 use onesum_state::retry::FailureLog;
 use onesum_transport::read_body;
 use prometheus::IntCounterVec;
@@ -46,41 +48,39 @@ impl IntoResponse for RequestError {
     }
 }
 
-/// Counts an error reply, says when to retry, and logs the cause if it is in this node.
-pub(super) async fn finish_error_reply(
-    State(replies): State<ErrorReplies>,
-    mut response: Response,
-) -> Response {
-    let Some(RequestError {
-        problem,
-        cause,
-        retry_after,
-    }) = response.extensions_mut().remove()
-    else {
-        return response;
-    };
-    replies
-        .reply_counts
-        .with_label_values(&[<&str>::from(problem.code)])
-        .inc();
-    if let Some(cause) = cause {
-        replies.failures.report_failure("request", &cause);
-    }
-    if problem.code == ErrorCode::Overloaded {
-        // A refused device waits for seconds, or goes to another node.
-        (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
-    if problem.retry {
-        let seconds = match (retry_after, problem.code) {
-            (Some(delay), _) => delay.as_secs(),
-            (None, ErrorCode::Overloaded) => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
-            _ => 1,
+impl ErrorReplies {
+    /// Counts an error reply, says when to retry, and logs the cause if it is in this node.
+    pub fn finish_reply(&self, mut response: Response) -> Response {
+        let Some(RequestError {
+            problem,
+            cause,
+            retry_after,
+        }) = response.extensions_mut().remove()
+        else {
+            return response;
         };
+        self.reply_counts
+            .with_label_values(&[<&str>::from(problem.code)])
+            .inc();
+        if let Some(cause) = cause {
+            self.failures.report_failure("request", &cause);
+        }
+        if problem.code == ErrorCode::Overloaded {
+            // A refused device waits for seconds, or goes to another node.
+            (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        if problem.retry {
+            let seconds = match (retry_after, problem.code) {
+                (Some(delay), _) => delay.as_secs(),
+                (None, ErrorCode::Overloaded) => self.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
+                _ => 1,
+            };
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from(seconds));
+        }
         response
-            .headers_mut()
-            .insert(header::RETRY_AFTER, HeaderValue::from(seconds));
     }
-    response
 }
 
 /// The reply to a request whose task has stopped meanwhile.
@@ -94,9 +94,34 @@ pub(crate) fn reject_stopped_task() -> Response {
         .into_response()
 }
 
-/// Returns the segment of `path` that names a task, if it has one.
-pub(crate) fn find_url_key(path: &str) -> Option<&str> {
-    path.strip_prefix(TASKS_PATH)?.split('/').nth(1)
+/// Returns the segment of `path` that names a task, and the rest without its first `/`.
+pub(crate) fn split_task_path(path: &str) -> Option<(&str, &str)> {
+    let path = path.strip_prefix(TASKS_PATH)?.strip_prefix('/')?;
+    Some(path.split_once('/').unwrap_or((path, "")))
+}
+
+/// Shows that a path names no round after the end of a retired task.
+pub(super) struct PossibleRound;
+
+impl FromRequestParts<Arc<LedgerView>> for PossibleRound {
+    type Rejection = RequestError;
+
+    async fn from_request_parts(parts: &mut Parts, view: &Arc<LedgerView>) -> RequestResult<Self> {
+        let round = split_task_path(parts.uri.path()).and_then(|(_, path)| {
+            path.strip_prefix("rounds/")?
+                .split('/')
+                .next()?
+                .parse()
+                .ok()
+        });
+        match round.zip(view.head()) {
+            Some((round, head)) if head.is_after_end(round) => {
+                let detail = format!("the task is retired, and has no round {round}");
+                Err(RequestError::new(ErrorCode::TaskRetired, detail))
+            }
+            _ => Ok(Self),
+        }
+    }
 }
 
 /// Shows that the first parameter of a path is the task's URL key.
@@ -106,8 +131,8 @@ impl FromRequestParts<UrlKey> for TaskPath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, url_key: &UrlKey) -> RequestResult<Self> {
-        match find_url_key(parts.uri.path()) {
-            Some(segment) if url_key.matches_segment(segment) => Ok(Self),
+        match split_task_path(parts.uri.path()) {
+            Some((segment, _)) if url_key.matches_segment(segment) => Ok(Self),
             _ => Err(reject_route()),
         }
     }
@@ -168,7 +193,7 @@ async fn parse_round_and_id<T: FromStr>(
     Ok((parse_round(&round)?, id))
 }
 
-pub(super) fn reject_route() -> RequestError {
+pub(crate) fn reject_route() -> RequestError {
     let detail =
         "no such route; a task's API is under /v2/tasks/ and the url_key of its current trust file";
     RequestError::new(ErrorCode::NotFound, detail)

@@ -276,7 +276,7 @@ impl Archive {
     /// Whether the outcome with which `round` expired is in a gap. A recovery on an old ledger has lost
     /// that boundary, and `head` counts no round in a gap.
     async fn has_expired_in_gap(&self, head: &Head, round: RoundNumber) -> Result<bool> {
-        let expiry_round = round.advance_by(head.map.value.task.retained_rounds);
+        let expiry_round = round.advance_by(head.settings.retained_rounds);
         let task = &head.trust.task;
         if task.find_gap(expiry_round).is_none() || !is_same_epoch(task, round, expiry_round) {
             return Ok(false);

@@ -82,8 +82,8 @@ impl StatusReporter {
 
     /// Succeeds if any task takes uploads, so that one that is halted keeps the node from no other's devices.
     pub fn check_node_readiness(&self) -> Result<(), Unready> {
-        self.readiness.check_readiness().or_else(|reason| {
-            let is_ready = |other: &Arc<Self>| other.readiness.check_readiness().is_ok();
+        self.readiness.check_health().or_else(|reason| {
+            let is_ready = |other: &Arc<Self>| other.readiness.check_health().is_ok();
             (self
                 .list_later_reporters()
                 .iter()
@@ -125,7 +125,7 @@ impl StatusReporter {
             None => Vec::new(),
         };
         let (head, replicas) = (self.view.head(), self.replica_probe.get_report());
-        let unready = self.readiness.check_readiness().err();
+        let unready = self.readiness.check_health().err();
         Status {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),

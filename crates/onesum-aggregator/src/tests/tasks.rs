@@ -3,8 +3,9 @@
 use std::future::pending;
 use std::sync::Arc;
 
-use onesum_protocol::api::{self, ErrorCode};
-use onesum_protocol::{AbortReason, RoundNumber, Trust};
+use onesum_protocol::api::{self, ErrorCode, Problem};
+use onesum_protocol::catalogue::{CATALOGUE_PATH, TaskChange, TaskEntry, TaskPhase};
+use onesum_protocol::{AbortReason, RoundNumber, Signed, TaskRequest, Trust};
 use onesum_quorum::testing::{TestReplicas, create_task};
 use onesum_state::ledger::{build_task_prefix, keys};
 use onesum_storage::{Ledger, Transaction};
@@ -39,17 +40,17 @@ async fn create_later_task(first: &Cluster, name: &str, dimension: u32) -> Clust
     }
 }
 
-/// Starts the task of `cluster` on `node`. Returns a handle that sends its requests to that task.
-async fn start_task(node: &TestNode, name: &str, cluster: &Cluster) -> TestNode {
-    (node.tasks.start_task(name, cluster.trust().clone())).unwrap();
+/// Waits until `node` runs the task of `cluster`. Returns a handle that sends its requests to that task.
+pub(super) async fn wait_for_task(node: &TestNode, cluster: &Cluster) -> TestNode {
+    let task_id = cluster.trust().task.id();
+    let runtime = wait_for_value(async || node.tasks.find_runtime(Some(task_id))).await;
     let base_path = cluster.trust().build_base_path().unwrap();
-    let url_key = cluster.trust().derive_url_key().unwrap().to_segment();
     let handle = TestNode {
         address: node.address,
         url: format!("http://{}{base_path}", node.address),
         base_path,
         tasks: node.tasks.clone(),
-        state: Arc::downgrade(&node.tasks.get_runtime(Some(&url_key))),
+        state: Arc::downgrade(&runtime),
         faults: node.faults.clone(),
         shutdown: node.shutdown.clone(),
         task: AbortOnDropHandle::new(tokio::spawn(pending())),
@@ -57,6 +58,39 @@ async fn start_task(node: &TestNode, name: &str, cluster: &Cluster) -> TestNode 
     };
     wait_for_value(async || handle.get(api::CURRENT_ROUND_PATH).await.ok()).await;
     handle
+}
+
+async fn post_change(node: &TestNode, request: Signed<TaskRequest>) -> Result<TaskEntry, Problem> {
+    let change = TaskChange {
+        request,
+        schema: None,
+    };
+    let request = node.http.post(format!("{}{CATALOGUE_PATH}", node.url));
+    let reply = request
+        .body(serde_json::to_vec(&change).unwrap())
+        .send()
+        .await
+        .unwrap();
+    let (is_success, body) = (reply.status().is_success(), reply.bytes().await.unwrap());
+    match is_success {
+        true => Ok(serde_json::from_slice(&body).unwrap()),
+        false => Err(serde_json::from_slice(&body).unwrap()),
+    }
+}
+
+/// Returns once the task's ledger has the retirement.
+async fn retire_task(node: &TestNode, cluster: &Cluster) {
+    let (task_id, version) = (cluster.trust().task.id(), 1);
+    let request =
+        (cluster.enclave.fixture).sign_task_request(TaskRequest::Retire { task_id, version });
+    assert_eq!(
+        post_change(node, request).await.unwrap().state,
+        TaskPhase::Retiring
+    );
+    wait_until_async("the ledger has the retirement", async || {
+        cluster.read_head().await.last_round.is_some()
+    })
+    .await;
 }
 
 async fn find_metric(node: &TestNode, series: &str) -> Option<f64> {
@@ -75,7 +109,7 @@ async fn two_tasks_on_one_node_publish_their_own_sums_although_one_fails() {
     let first = Cluster::new(2);
     let first_node = first.start_node().await;
     let second = create_later_task(&first, "second", 5).await;
-    let second_node = start_task(&first_node, "second", &second).await;
+    let second_node = wait_for_task(&first_node, &second).await;
     let (first_phones, second_phones) = tokio::join!(
         first.fill_round(&first_node, 1_000),
         second.fill_round(&second_node, 1_001)
@@ -119,7 +153,7 @@ async fn a_revocation_and_a_recovery_apply_to_both_tasks_of_a_running_node() {
     let mut first = Cluster::new(2);
     let first_node = first.start_node().await;
     let second = create_later_task(&first, "second", 3).await;
-    let second_node = start_task(&first_node, "second", &second).await;
+    let second_node = wait_for_task(&first_node, &second).await;
     second.fill_round(&second_node, 1).await;
     second.close_round().await;
     (second.assert_aborted(&second_node, 1, AbortReason::TooFewMembers)).await;
@@ -150,52 +184,35 @@ async fn a_revocation_and_a_recovery_apply_to_both_tasks_of_a_running_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_task_takes_its_staging_quota_from_the_others_until_it_stops() {
+async fn a_task_takes_its_staging_quota_from_the_others_until_it_ends() {
     let first = Cluster::new(2);
     let first_node = first.start_node().await;
     let second = create_later_task(&first, "second", 2).await;
     let first_runtime = first_node.state.upgrade().unwrap();
     let get_capacity = || first_runtime.task.staging.slot_count();
     let full_capacity = get_capacity();
-    let second_node = start_task(&first_node, "second", &second).await;
+    let second_node = wait_for_task(&first_node, &second).await;
     assert!((full_capacity / 2..full_capacity * 4 / 5).contains(&get_capacity()));
     let phone = second.fill_round(&second_node, 1).await.remove(0);
 
-    let third = create_later_task(&first, "third", 2).await;
-    for (name, cluster) in [("second", &third), ("third", &second), ("third", &first)] {
-        let error = first_node.tasks.start_task(name, cluster.trust().clone());
-        assert!(
-            error
-                .unwrap_err()
-                .to_string()
-                .contains("a running task has")
-        );
-    }
-    let large = create_later_task(&first, "large", 20_000_000).await;
-    let error = first_node.tasks.start_task("large", large.trust().clone());
-    assert!(
-        error
-            .unwrap_err()
-            .to_string()
-            .contains("memory_budget_bytes")
-    );
+    let large = first
+        .enclave
+        .fixture
+        .sign_creation(2, "large", |spec| spec.dimension = 20_000_000);
+    let problem = post_change(&first_node, large).await.unwrap_err();
+    assert_eq!(problem.code, ErrorCode::LimitExceeded);
+    assert!(problem.detail.contains("memory_budget_bytes"), "{problem}");
 
-    assert!(!first_node.tasks.stop_task(first.trust().task.id()));
-    assert!(first_node.tasks.stop_task(second.trust().task.id()));
+    retire_task(&first_node, &second).await;
+    second.close_round().await;
     wait_until_async("the quota is returned", async || {
         get_capacity() == full_capacity
     })
     .await;
-    assert_eq!(
-        get_code(second_node.upload(&phone).await),
-        Some(ErrorCode::NotFound)
-    );
     wait_until_async("the runtime is freed", async || {
         second_node.state.strong_count() == 0
     })
     .await;
-
-    let second_node = start_task(&first_node, "second", &second).await;
     let receipt = wait_for_value(async || second_node.upload(&phone).await.ok()).await;
     second.assert_receipt(&phone, &receipt);
 }
@@ -205,7 +222,7 @@ async fn a_restored_ledger_aborts_the_round_of_only_the_task_that_lost_a_receipt
     let first = Cluster::new(2);
     let first_node = first.start_node().await;
     let second = create_later_task(&first, "second", 2).await;
-    let second_node = start_task(&first_node, "second", &second).await;
+    let second_node = wait_for_task(&first_node, &second).await;
     first.fill_round(&first_node, 1).await;
     let snapshot = first.ledger.create_snapshot();
     second.fill_round(&second_node, 1).await;
@@ -213,7 +230,7 @@ async fn a_restored_ledger_aborts_the_round_of_only_the_task_that_lost_a_receipt
     first.ledger.restore_snapshot(&snapshot);
 
     let first_node = first.start_node().await;
-    let second_node = start_task(&first_node, "second", &second).await;
+    let second_node = wait_for_task(&first_node, &second).await;
     (second.assert_aborted(&second_node, 1, AbortReason::StorageLost)).await;
     assert_eq!(
         first.fill_round(&first_node, 1).await[0].round,

@@ -203,6 +203,20 @@ impl Aggregators {
             .await
     }
 
+    /// Like [`Self::put`], for a `POST` that may be repeated.
+    pub(crate) async fn post<T>(
+        &self,
+        path: &str,
+        body: Bytes,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+    ) -> Result<T, ClientError> {
+        let exchange = |url_index, timeout| {
+            self.send_document(url_index, Method::POST, path, None, body.clone(), timeout)
+        };
+        self.retry_exchange(Duration::ZERO, self.options.retry_timeout, exchange, parse)
+            .await
+    }
+
     /// Calls `exchange` with a URL's index and its reply timeout until `parse` accepts a reply.
     pub(super) async fn retry_exchange<T, F: Future<Output = Result<Reply, RequestError>>>(
         &self,

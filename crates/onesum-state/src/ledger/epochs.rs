@@ -1,6 +1,6 @@
 //! The changes of the ledger's links and epoch, and the evidence that demands a new epoch.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Trust, Witness};
 use onesum_quorum::LinkRequest;
@@ -8,11 +8,13 @@ use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, delete_leases, put_schedule, require_unchanged};
 use super::keys;
-use super::links::{LedgerTrust, LinkRecord, Links};
-use super::map::{get_round_duration, read_map};
+use super::links::{LedgerTrust, LinkRecord};
+use super::map::{get_round_duration, read_map, select_settings};
 use super::records::{Clock, Schedule};
 use super::versioned::Versioned;
+use crate::catalogue::TaskRecord;
 use crate::error::Result;
+use crate::recovery::read_log_state;
 
 /// Builds the transaction that gives an empty ledger `map`, the chain of `task` and the pending `genesis`,
 /// and opens the first round of the last epoch of `task`.
@@ -40,38 +42,89 @@ pub fn put_migrated_start(
     put_links(transaction, task, Some(genesis))
 }
 
-/// Gives a task other than the first its records in the ledger's epoch, if it lacks them. Returns the links
-/// under which it did so, or `None` while the replicas have yet to sign that epoch's link.
+/// Gives the created task of `record` its head in the ledger's epoch, if it lacks that. Returns the head, or
+/// `None` while the replicas have yet to sign that epoch's link.
 ///
 /// The first task records each link, and begins its own epoch in the same write.
-pub async fn open_later_task(ledger: &dyn Ledger, trust: &Trust) -> Result<Option<Arc<Links>>> {
+pub async fn open_later_task(
+    ledger: &dyn Ledger,
+    trust: &Trust,
+    record: &TaskRecord,
+) -> Result<Option<Head>> {
     loop {
         let (trust, map) = (LedgerTrust::new(trust.clone()), read_map(ledger).await?);
-        let Some((record, map)) = ledger.get(keys::LINKS).await?.zip(map) else {
+        let Some((links, map)) = ledger.get(keys::LINKS).await?.zip(map) else {
             return Ok(None);
         };
-        let links = trust.decode_links(&record)?;
+        let links = trust.decode_links(&links)?;
         if !links.has_epoch_link() {
             return Ok(None);
         }
         let task = &links.trust.task;
         let first_round = task.parameters().first_round;
         let transaction = match Head::read(ledger, &trust).await? {
-            Some(head) if head.open_round() >= first_round => return Ok(Some(links)),
+            Some(head) if head.open_round() >= first_round => return Ok(Some(head)),
             Some(head) => {
-                head.put_task_epoch(head.require_same_links(Transaction::new()), task, None)
+                let state = read_log_state(ledger).await?;
+                let last_outcome = (state.as_ref())
+                    .and_then(|one| one.value.outcomes.get(&task.id()))
+                    .filter(|last| last.statement.round() < first_round);
+                head.put_task_epoch(
+                    head.require_same_links(Transaction::new()),
+                    task,
+                    last_outcome,
+                )
             }
-            None => put_schedule(
-                Transaction::new().require_absent(keys::SCHEDULE),
-                build_schedule(task, first_round),
-                Clock::start(get_round_duration(&map)),
-            ),
+            None => {
+                let settings = select_settings(&map, task.id(), Some(record.round_settings));
+                let start = (Transaction::new().require_absent(keys::SCHEDULE))
+                    .put(keys::SETTINGS, record.round_settings.to_bytes());
+                let clock = Clock::start(Duration::from_secs(settings.round_seconds.into()));
+                put_schedule(start, build_schedule(task, first_round), clock)
+            }
         };
         let _read_back = ledger.commit(transaction).await?;
     }
 }
 
 impl Head {
+    /// Builds the transaction that leaves only the records of an ended task, unless this head has them.
+    /// `last_outcome` and this head's certificate must be archived.
+    pub fn build_end(&self, last_outcome: Option<&Certificate<Outcome>>) -> Option<Transaction> {
+        let unrecorded = last_outcome.filter(|last| {
+            Some(last.statement.round())
+                > self.last_certificate().map(|held| held.statement.round())
+        });
+        if let Some(certificate) = unrecorded {
+            return Some(
+                self.require_same_outcome(Transaction::new())
+                    .put(keys::OUTCOME, certificate.to_bytes()),
+            );
+        }
+        if !self.has_ended() {
+            return Some(self.build_retirement(RoundNumber(self.pending_round().0 - 1)));
+        }
+        let (is_led, is_closed) = (
+            self.clock.value.leader.is_some(),
+            self.is_after_end(self.open_round()),
+        );
+        (is_led || !is_closed).then(|| {
+            let transaction = (delete_rounds(self.require_open_round()))
+                .delete_prefix(keys::MODEL_PREFIX)
+                .delete_prefix(keys::NODE_PREFIX);
+            let open_round = self.open_round().max(self.pending_round());
+            let clock = Clock {
+                leader: None,
+                ..self.clock.value
+            };
+            put_schedule(
+                transaction,
+                build_schedule(&self.trust.task, open_round),
+                clock,
+            )
+        })
+    }
+
     /// Builds the transaction that makes `request` the pending link, unless the links have changed.
     pub fn build_link_request(&self, request: &LinkRequest) -> Transaction {
         let transaction = self.require_same_links(Transaction::new());
@@ -137,7 +190,7 @@ impl Head {
         if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
             transaction = transaction.put(keys::PENDING_WITNESS, witness.to_bytes());
         }
-        let transaction = (transaction.delete(keys::ROLLBACK))
+        let transaction = (transaction.delete(keys::ROLLBACK).delete(keys::LAST_ROUND))
             .delete_prefix(keys::MODEL_PREFIX)
             .delete_prefix(keys::NODE_PREFIX);
         self.put_first_round(transaction, task)

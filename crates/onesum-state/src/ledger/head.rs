@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onesum_protocol::{
     Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
-    RoundNumber, Trust, Witness,
+    RoundNumber, RoundSettings, Trust, Witness,
 };
 use onesum_storage::{
     ClusterMap, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
@@ -15,11 +15,13 @@ use tokio::time::Instant;
 
 use super::keys;
 use super::links::{LedgerTrust, Links};
+use super::map::select_settings;
 use super::records::{
     Clock, Duty, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
 };
 use super::replica_records::UnconfirmedStart;
 use super::retention::Retention;
+use super::retirement::LastRound;
 use super::versioned::{Versioned, decode_map};
 use crate::error::{Result, StateError};
 
@@ -41,6 +43,12 @@ pub struct Head {
     pub trust: Arc<Trust>,
     /// The cluster map.
     pub map: Versioned<Arc<ClusterMap>>,
+    /// The task's settings: those of the map, or else those of its creation.
+    pub settings: RoundSettings,
+    /// Set once the task is retired. The open round is then the last that takes uploads.
+    pub last_round: Option<RoundNumber>,
+    /// The version of the latest change of a [`TaskRecord`](crate::catalogue::TaskRecord).
+    pub catalogue_version: Option<Version>,
     /// The open round's clock, and its leader.
     pub clock: Versioned<Clock>,
     /// The nodes that have recently taken uploads, by name.
@@ -129,11 +137,20 @@ impl Head {
         let leases = (Duty::ALL.into_iter())
             .filter_map(|duty| Some((duty, find(keys::get_lease_key(duty))?)))
             .map(|(duty, record)| Ok((duty, Versioned::decode(record)?)));
+        let map = decode_map(find_required(keys::MAP)?)?;
+        let first_settings = match task.definition() {
+            Some(_) => Some(Versioned::decode(find_required(keys::SETTINGS)?)?.value),
+            None => None,
+        };
+        let last_round = find(keys::LAST_ROUND).map(Versioned::<LastRound>::decode);
         let mut head = Self {
+            settings: select_settings(&map.value, task.id(), first_settings),
+            last_round: last_round.transpose()?.map(|record| record.value.0),
+            catalogue_version: find(keys::CATALOGUE).map(|record| record.version),
             schedule,
             links: Arc::clone(&links),
             trust: Arc::clone(&links.trust),
-            map: decode_map(find_required(keys::MAP)?)?,
+            map,
             clock: Versioned::decode(clock)?,
             nodes: nodes.collect::<Result<_>>()?,
             leases: leases.collect::<Result<_>>()?,
@@ -157,11 +174,11 @@ impl Head {
             upload_size: task.compute_upload_size(task.replica_set().replica_count()),
             read_at,
         };
-        let retained_rounds = head.map.value.task.retained_rounds;
+        let retained_rounds = head.settings.retained_rounds;
         let recorded =
             (head.retention_record.as_ref()).and_then(|record| record.value.first_retained_round);
         head.retention.first_retained_round =
-            recorded.max(task.count_back(head.pending_round(), retained_rounds));
+            recorded.max(task.count_back(head.find_retention_end(), retained_rounds));
         Ok(Some(head))
     }
 
@@ -234,6 +251,7 @@ impl Head {
     /// Whether the pending round is closed, and no witness or pending recovery halts or pauses the epoch.
     pub fn can_finalize(&self) -> bool {
         self.pending_round() < self.open_round()
+            && !self.has_ended()
             && self.links.has_epoch_link()
             && self.rollback.is_none()
             && self.pending_witness.is_none()
@@ -327,8 +345,9 @@ impl Head {
     }
 
     /// Builds the transaction that closes every round before `open_round`. This one write is the
-    /// deadline: it makes every later batch of those rounds fail.
+    /// deadline: it makes every later batch of those rounds fail. A retired task closes all its rounds.
     pub fn build_close(&self, open_round: RoundNumber, clock: Clock) -> Transaction {
+        let open_round = (self.last_round).map_or(open_round, |last| open_round.max(last.next()));
         put_schedule(
             self.require_open_round(),
             Schedule {

@@ -2,9 +2,13 @@
 //!
 //! | Key | Value | Written |
 //! |---|---|---|
+//! | `catalogue/TASK` | `TaskRecord` | after each change of a created task in the replicas' log |
 //! | `decision-clock` | `DecisionClock` | before a series of changes under `revoked/` |
 //! | `confirmations/NONCE/DIGEST` | `ConfirmationBatch` | while `head/replicas/unconfirmed` exists, and deleted with it |
 //! | `head/schedule` | `Schedule` | when a round closes; every batch requires its version |
+//! | `head/catalogue` | empty | with every change under `catalogue/` |
+//! | `head/last-round` | `LastRound` | once the task is retired |
+//! | `head/settings` | `RoundSettings` | with the first schedule of a created task |
 //! | `head/clock` | `Clock` | twice a second by the leader |
 //! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
 //! | `head/announcer`, `head/finalizer`, `head/maintainer` | `LeaseRecord` | once a second by a node whose duty takes longer than that |
@@ -56,6 +60,10 @@ pub const HEAD_PREFIX: &str = "head/";
 pub const SCHEDULE: &str = "head/schedule";
 /// The key of the open round's [`Clock`](super::Clock).
 pub const CLOCK: &str = "head/clock";
+pub(crate) const CATALOGUE_PREFIX: &str = "catalogue/";
+pub(crate) const CATALOGUE: &str = "head/catalogue";
+pub(crate) const LAST_ROUND: &str = "head/last-round";
+pub(crate) const SETTINGS: &str = "head/settings";
 /// The key of the cluster map.
 pub const MAP: &str = "head/map";
 /// The key of the latest outcome certificate.
@@ -87,7 +95,9 @@ pub(crate) const RESTORED_REVOCATIONS: &str = "restored-revocations";
 pub(crate) const ROUND_PREFIX: &str = "rounds/";
 
 /// The keys of the deployment. A [`TaskLedger`](super::TaskLedger) prefixes every other.
-pub(crate) const SHARED_PREFIXES: [&str; 11] = [
+pub(crate) const SHARED_PREFIXES: [&str; 13] = [
+    CATALOGUE,
+    CATALOGUE_PREFIX,
     DECISION_CLOCK,
     LINEAGE,
     LINKS,

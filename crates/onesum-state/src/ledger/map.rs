@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{Document, RoundNumber};
+use onesum_protocol::{Document, RoundNumber, RoundSettings, TaskId};
 use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, require_unchanged};
@@ -23,10 +23,27 @@ pub fn get_round_duration(map: &ClusterMap) -> Duration {
     Duration::from_secs(map.task.round_seconds.into())
 }
 
+/// Returns the settings in force for `task_id`. Only a created task has `first_settings`.
+pub fn select_settings(
+    map: &ClusterMap,
+    task_id: TaskId,
+    first_settings: Option<RoundSettings>,
+) -> RoundSettings {
+    let mut settings = first_settings.unwrap_or(RoundSettings::new(
+        map.task.round_seconds,
+        map.task.retained_rounds,
+    ));
+    if let Some(changed) = map.created_tasks.get(&task_id.0.0) {
+        (settings.round_seconds, settings.retained_rounds) =
+            (changed.round_seconds, changed.retained_rounds);
+    }
+    settings
+}
+
 impl Head {
     /// Returns the duration of a round that opens now.
     pub fn get_round_duration(&self) -> Duration {
-        get_round_duration(&self.map.value)
+        Duration::from_secs(self.settings.round_seconds.into())
     }
 
     /// Extends `transaction` to replace the map, and to fail if that has changed. It is for a ledger that
@@ -63,7 +80,11 @@ impl Head {
         (self.retention_record.as_ref()).map_or_else(Retention::default, |record| record.value)
     }
 
-    fn put_retention(&self, transaction: Transaction, retention: Retention) -> Transaction {
+    pub(super) fn put_retention(
+        &self,
+        transaction: Transaction,
+        retention: Retention,
+    ) -> Transaction {
         require_unchanged(transaction, keys::RETENTION, &self.retention_record)
             .put(keys::RETENTION, retention.to_bytes())
     }

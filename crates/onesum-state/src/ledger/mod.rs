@@ -19,6 +19,7 @@ mod records;
 mod replica_records;
 mod replicas;
 mod retention;
+mod retirement;
 mod revocations;
 mod round_log;
 mod round_records;
@@ -47,7 +48,7 @@ pub(crate) use head::require_unchanged;
 pub use links::{
     LedgerTrust, LinkRecord, Links, begins_epoch, compute_epoch_digest, compute_epoch_ordinal,
 };
-pub use map::read_map;
+pub use map::{read_map, select_settings};
 pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{
     Batch, BatchFile, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord,

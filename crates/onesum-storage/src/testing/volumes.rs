@@ -198,6 +198,7 @@ pub fn build_map(ledger_id: LedgerId, zones: &[&str], archive_count: usize) -> C
         ledger_endpoints: Vec::new(),
         next_store_id: StoreId(stores.len() as u16),
         stores,
+        created_tasks: Default::default(),
         task: TaskSettings {
             round_seconds: 180,
             retained_rounds: 480,

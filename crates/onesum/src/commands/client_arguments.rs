@@ -142,7 +142,7 @@ pub fn parse_round(text: &str) -> Result<RoundNumber, &'static str> {
     round.ok_or("expected a round number, counting from 1")
 }
 
-fn parse_url(text: &str) -> Result<Url, &'static str> {
+pub fn parse_url(text: &str) -> Result<Url, &'static str> {
     let url = Url::parse(text)
         .ok()
         .filter(|url| matches!(url.scheme(), "http" | "https"));

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use onesum_protocol::RoundNumber;
 
-use super::operator::run_on_verified_ledger;
+use super::operator::TaskArguments;
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -13,14 +13,14 @@ pub struct Arguments {
     /// The next round inherits its remaining time
     round: RoundNumber,
     #[command(flatten)]
-    aggregator: super::node::Arguments,
+    task: TaskArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let round = arguments.round;
-    run_on_verified_ledger(&arguments.aggregator, async |ledger| {
-        Ok(ledger.close_round(round).await?)
-    })?;
+    arguments
+        .task
+        .run_on_task(async |ledger| Ok(ledger.close_round(round).await?))?;
     print_line(format_args!("round {round} is closed"))?;
     Ok(ExitCode::SUCCESS)
 }

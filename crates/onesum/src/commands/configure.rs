@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long, value_name = "STORES", value_delimiter = ',')]
     archive: Vec<StoreId>,
     #[command(flatten)]
-    aggregator: super::node::Arguments,
+    task: super::operator::TaskArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -36,26 +36,35 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|urls| urls.iter().map(Url::to_string).collect()),
         archive_ids: arguments.archive,
     };
-    let access: ClusterAccess = arguments.aggregator.load_config()?;
+    let access: ClusterAccess = arguments.task.aggregator.load_config()?;
     // Opening a SQLite ledger already writes to it.
     if change.retained_rounds.is_some() {
         access.ledger.release_retention_reserve();
     }
-    let map = runtime::block_on(async {
+    let (map, settings) = runtime::block_on(async {
         let admin = Admin::connect(&access).await?;
-        Ok(admin.verify_ledger().await?.configure(change).await?)
+        let ledger = admin.verify_ledger().await?;
+        let configure = async |task: &onesum_admin::VerifiedLedger<'_>| {
+            anyhow::Ok((task.configure(change).await?, task.read_settings().await?))
+        };
+        let (map, settings) = ledger.run_on_task(&arguments.task.task, configure).await?;
+        // The first task's mark is the one that every start compares.
+        if arguments.task.task != onesum_protocol::FIRST_TASK_NAME {
+            ledger.configure(ConfigurationChange::default()).await?;
+        }
+        Ok((map, settings))
     })?;
-    print_map(&map)?;
+    print_map(&map, settings)?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_map(map: &ClusterMap) -> anyhow::Result<()> {
+fn print_map(map: &ClusterMap, settings: onesum_protocol::RoundSettings) -> anyhow::Result<()> {
     print_line(format_args!(
         "cluster: {}\nmap version: {}\nround_seconds: {}\nretained_rounds: {}\nledger: {}",
         map.cluster_id,
         map.version,
-        map.task.round_seconds,
-        map.task.retained_rounds,
+        settings.round_seconds,
+        settings.retained_rounds,
         map.ledger_id
     ))?;
     for endpoint in &map.ledger_endpoints {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use onesum_client::read_trust_file;
+use onesum_client::{TaskOptions, read_trust_file};
 use onesum_cluster::{
     Backend, FailureDomains, Host, InitOptions, SettingsSource, create_deployment, layout,
 };
@@ -26,34 +26,11 @@ pub struct Arguments {
     /// An earlier deployment, whose devices stay enrolled and whose task and round settings replace the defaults
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
-    /// Values in each update [default: 2000000]
-    #[arg(long, value_name = "N")]
-    dimension: Option<u32>,
-    /// Width of each signed value, 2 to 32 [default: 32]
-    #[arg(long, value_name = "N")]
-    value_bits: Option<u32>,
-    /// Most members in one round, 1000 to 500000 [default: 65535]
-    #[arg(long, value_name = "N")]
-    max_clients: Option<u32>,
     #[command(flatten)]
-    policy: PolicyArguments,
-    /// Length of a round [default: 180]
-    #[arg(long, value_name = "N")]
-    round_seconds: Option<u32>,
-    /// How many of the latest rounds keep their sum and member list [default: 480]
-    #[arg(long, value_name = "N")]
-    retained_rounds: Option<u64>,
+    task: TaskArguments,
     /// First of each host's consecutive ports
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.base_port)]
     base_port: u16,
-    /// Fraction of enrolled devices that each round selects [default: 1]
-    #[arg(long, value_name = "RATE")]
-    selection_rate: Option<f64>,
-    /// Model schema that devices must match; it sets the dimension, the value bits and the norm bound
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["dimension", "value_bits"])]
-    schema: Option<PathBuf>,
-    #[command(flatten)]
-    models: ModelArguments,
     /// Keep the devices of an earlier deployment: its authority/enrolment.key
     #[arg(long, value_name = "FILE")]
     enrolment_key: Option<PathBuf>,
@@ -88,6 +65,55 @@ pub struct Arguments {
     /// Each aggregator's disk space for uploads in progress [default: fits the machine]
     #[arg(long, value_name = "N")]
     staging_spill_mib: Option<u32>,
+}
+
+/// The options that `onesum task` also takes.
+#[derive(clap::Args)]
+pub struct TaskArguments {
+    /// Values in each update [default: 2000000]
+    #[arg(long, value_name = "N")]
+    dimension: Option<u32>,
+    /// Width of each signed value, 2 to 32 [default: 32]
+    #[arg(long, value_name = "N")]
+    value_bits: Option<u32>,
+    /// Most members in one round, 1000 to 500000 [default: 65535]
+    #[arg(long, value_name = "N")]
+    max_clients: Option<u32>,
+    #[command(flatten)]
+    policy: PolicyArguments,
+    /// Length of a round [default: 180]
+    #[arg(long, value_name = "N")]
+    round_seconds: Option<u32>,
+    /// How many of the latest rounds keep their sum and member list [default: 480]
+    #[arg(long, value_name = "N")]
+    retained_rounds: Option<u64>,
+    /// Fraction of enrolled devices that each round selects [default: 1]
+    #[arg(long, value_name = "RATE")]
+    selection_rate: Option<f64>,
+    /// Model schema that devices must match; it sets the dimension, the value bits and the norm bound
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dimension", "value_bits"])]
+    schema: Option<PathBuf>,
+    #[command(flatten)]
+    models: ModelArguments,
+}
+
+impl TaskArguments {
+    /// Reads the schema, if there is one.
+    pub fn to_options(&self) -> anyhow::Result<TaskOptions> {
+        Ok(TaskOptions {
+            dimension: self.dimension,
+            value_bits: self.value_bits,
+            max_clients: self.max_clients,
+            min_member_count: self.policy.min_member_count,
+            norm_bound: self.policy.norm_bound,
+            selection_rate: self.selection_rate,
+            schema: self.schema.as_deref().map(read_schema).transpose()?,
+            has_models: self.models.get_choice(),
+            round_seconds: self.round_seconds,
+            retained_rounds: self.retained_rounds,
+            ..TaskOptions::default()
+        })
+    }
 }
 
 /// The task parameters that `onesum migrate` also takes.
@@ -131,7 +157,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let settings_line = settings_source.map(|source| describe_settings(&base, &source));
     ensure!(
-        base.schema_digest.is_none() || arguments.schema.is_some(),
+        base.schema_digest.is_none() || arguments.task.schema.is_some(),
         "the earlier task has a schema, of which it stores only the digest; pass --schema"
     );
     if let Some(directory) = &arguments.from {
@@ -139,22 +165,30 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let trust = read_trust_file(directory.join(layout::TRUST_FILE))?;
         ensure!(
             trust.task.version() == Version::V1
-                || arguments.models.get_choice().or(base.has_models).is_some(),
+                || arguments
+                    .task
+                    .models
+                    .get_choice()
+                    .or(base.has_models)
+                    .is_some(),
             "the earlier task's trust file does not say whether the trainer assigns models; pass --models or --no-models"
         );
     }
     let mut options = InitOptions {
         has_enrolment_server: true,
-        dimension: arguments.dimension.unwrap_or(base.dimension),
-        value_bits: arguments.value_bits.unwrap_or(base.value_bits),
-        max_clients: arguments.max_clients.unwrap_or(base.max_clients),
-        min_member_count: (arguments.policy.min_member_count).unwrap_or(base.min_member_count),
-        norm_bound: arguments.policy.norm_bound.or(base.norm_bound),
-        selection_rate: arguments.selection_rate.unwrap_or(base.selection_rate),
-        has_models: arguments.models.get_choice().or(base.has_models),
+        dimension: arguments.task.dimension.unwrap_or(base.dimension),
+        value_bits: arguments.task.value_bits.unwrap_or(base.value_bits),
+        max_clients: arguments.task.max_clients.unwrap_or(base.max_clients),
+        min_member_count: (arguments.task.policy.min_member_count).unwrap_or(base.min_member_count),
+        norm_bound: arguments.task.policy.norm_bound.or(base.norm_bound),
+        selection_rate: arguments.task.selection_rate.unwrap_or(base.selection_rate),
+        has_models: arguments.task.models.get_choice().or(base.has_models),
         enrolment_key: arguments.enrolment_key.or(base.enrolment_key),
-        round_seconds: arguments.round_seconds.unwrap_or(base.round_seconds),
-        retained_rounds: arguments.retained_rounds.unwrap_or(base.retained_rounds),
+        round_seconds: arguments.task.round_seconds.unwrap_or(base.round_seconds),
+        retained_rounds: arguments
+            .task
+            .retained_rounds
+            .unwrap_or(base.retained_rounds),
         base_port: arguments.base_port,
         tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,
@@ -168,16 +202,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         staging_spill_bytes: arguments.staging_spill_mib.map(convert_mib),
         ..base
     };
-    if let Some(path) = &arguments.schema {
+    if let Some(path) = &arguments.task.schema {
         let schema = read_schema(path)?;
         options.dimension = schema.dimension().try_into()?;
         options.value_bits = schema.task_value_bits();
-        let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
+        let norm_bound = schema.select_norm_bound(arguments.task.policy.norm_bound);
         options.norm_bound = norm_bound.with_context(|| describe_unusable(path))?;
         options.value_type = schema.value_type();
         options.schema_digest = Some(schema.digest());
         options.schema_json = schema.to_trust_entry();
-        let min_member_count = schema.select_min_member_count(arguments.policy.min_member_count);
+        let min_member_count =
+            schema.select_min_member_count(arguments.task.policy.min_member_count);
         options.min_member_count = (min_member_count.with_context(|| describe_unusable(path))?)
             .unwrap_or(options.min_member_count);
     }

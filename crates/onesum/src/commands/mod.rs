@@ -2,6 +2,7 @@
 //! `run(Arguments) -> anyhow::Result<ExitCode>`; an error exits with code 1.
 
 mod client_arguments;
+mod delegates;
 mod fraud_proof;
 mod operator;
 mod result_summary;
@@ -42,6 +43,7 @@ pub mod simulate;
 pub mod status;
 pub mod submit;
 pub mod suspects;
+pub mod task;
 mod tensor_arguments;
 pub mod up;
 pub mod verify;

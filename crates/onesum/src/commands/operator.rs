@@ -24,3 +24,26 @@ pub fn run_with_access<T>(
         command(&admin.verify_ledger().await?, &access).await
     })
 }
+
+/// Names one task, and an aggregator's configuration.
+#[derive(clap::Args)]
+#[group(id = "operator")]
+pub struct TaskArguments {
+    /// The task's name, as `onesum task list` shows it
+    #[arg(long, value_name = "NAME", default_value = onesum_protocol::FIRST_TASK_NAME)]
+    pub task: String,
+    #[command(flatten)]
+    pub aggregator: super::node::Arguments,
+}
+
+impl TaskArguments {
+    /// Like [`run_on_verified_ledger`], on that task's records.
+    pub fn run_on_task<T>(
+        &self,
+        command: impl AsyncFnOnce(&VerifiedLedger<'_>) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        run_on_verified_ledger(&self.aggregator, async |ledger| {
+            ledger.run_on_task(&self.task, command).await
+        })
+    }
+}

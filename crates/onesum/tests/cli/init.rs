@@ -165,8 +165,8 @@ fn secrets_are_readable_only_by_their_owner() {
     let workspace = Workspace::with_deployment("--tls --backend cluster");
     let mut secrets = list_files(&workspace.resolve("task"));
     secrets.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
-    // The authority has 9, each aggregator 3, each enclave and the enrolment server 2, and each store and etcd member 1.
-    assert_eq!(secrets.len(), 9 + 3 * 3 + 5 * 2 + 6);
+    // The authority has 10, each aggregator 3, each enclave and the enrolment server 2, and each store and etcd member 1.
+    assert_eq!(secrets.len(), 10 + 3 * 3 + 5 * 2 + 6);
     for path in secrets {
         assert_eq!(get_mode(&path), 0o600, "{}", path.display());
     }

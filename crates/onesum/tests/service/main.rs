@@ -35,6 +35,7 @@ mod s3;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
+mod tasks;
 mod training;
 mod url_key;
 mod validation;

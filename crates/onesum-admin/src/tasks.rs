@@ -1,0 +1,69 @@
+//! An operator's connection to each created task. It has the commands of the first task's connection.
+
+use onesum_protocol::FIRST_TASK_NAME;
+use onesum_state::catalogue::{TaskRecord, find_record, import_records, open_task, read_records};
+
+use crate::error::{AdminError, Result};
+use crate::{Admin, VerifiedLedger};
+
+impl Admin {
+    /// The name of the task that this connection is for.
+    pub fn task_name(&self) -> &str {
+        (self.record.as_ref()).map_or(FIRST_TASK_NAME, TaskRecord::name)
+    }
+
+    /// Whether this is a created task that has ended, so that the replicas may have deleted its ledger mark.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.has_ended)
+    }
+
+    /// Connects to the task of `record`, and gives it its head if no aggregator has. `self` is the first task's.
+    pub(crate) async fn connect_task(&self, record: &TaskRecord) -> Result<Self> {
+        let trust = record.derive_trust(&self.trust)?;
+        let task = Self {
+            record: Some(record.clone()),
+            ..Self::new(
+                self.dependencies.for_task(&trust),
+                trust,
+                self.receipt_key.clone(),
+            )
+        };
+        let head = open_task(task.get_ledger(), task.get_blobs(), &task.trust, record).await?;
+        head.map(|_| task).ok_or(AdminError::LinkPending)
+    }
+}
+
+impl VerifiedLedger<'_> {
+    /// Runs `command` on the task with the id `name_or_id`, or else on the latest with that name. It must not have ended.
+    pub async fn run_on_task<T, E: From<AdminError>>(
+        &self,
+        name_or_id: &str,
+        command: impl AsyncFnOnce(&VerifiedLedger<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        if name_or_id == FIRST_TASK_NAME || name_or_id == self.get_task().id().to_string() {
+            return command(self).await;
+        }
+        let records = read_records(self.admin.get_ledger())
+            .await
+            .map_err(AdminError::from)?;
+        let record = match find_record(&records, name_or_id) {
+            None => Err(AdminError::UnknownTask(name_or_id.into())),
+            Some(record) if record.has_ended => Err(AdminError::TaskEnded(name_or_id.into())),
+            Some(record) => Ok(record),
+        };
+        let task = self.admin.connect_task(record?).await?;
+        command(&task.verify_ledger().await?).await
+    }
+
+    /// Lists every created task that the ledger or the stores have, and gives each the record that it lacks.
+    /// A task that a recovery has dropped together with its link is left out, since nothing verifies its rounds.
+    pub(crate) async fn list_created_tasks(&self) -> Result<Vec<TaskRecord>> {
+        let trust = self.marks.trust.get();
+        let records = import_records(self.admin.get_ledger(), self.admin.get_blobs()).await?;
+        Ok(Vec::from_iter(
+            records
+                .into_values()
+                .filter(|record| record.derive_trust(&trust).is_ok()),
+        ))
+    }
+}

@@ -1,0 +1,169 @@
+//! Copies the created tasks from the replicas' log to the ledger, and from there to this node's memory.
+//!
+//! Each step derives from the latest state and records alone, so any node can continue after any crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::{TaskId, Trust};
+use onesum_quorum::{Quorum, VerifiedState};
+use onesum_state::StateError;
+use onesum_state::catalogue::{
+    TaskRecord, archive_task, import_records, list_changed_records, open_task, read_records,
+    store_record,
+};
+use onesum_state::ledger::{LedgerTrust, LedgerView, ProcessId, TaskLedger, build_task_prefix};
+use onesum_state::recovery::record_log_state;
+use onesum_state::retry::FailureLog;
+use onesum_storage::{BlobStore, Ledger};
+use tokio::time::sleep;
+
+use super::{LoadedRecords, RecordSender};
+use crate::error::Result;
+
+/// How long a node that does not lead leaves the deletion of a task to the one that does.
+const FOLLOWER_DELETION_DELAY: Duration = Duration::from_secs(5);
+
+/// All parts are the first task's.
+pub(crate) struct CatalogueFollower {
+    pub process: ProcessId,
+    pub records: RecordSender,
+    pub trust: LedgerTrust,
+    pub ledger: Arc<dyn Ledger>,
+    pub blobs: BlobStore,
+    pub quorum: Quorum,
+    pub view: Arc<LedgerView>,
+    pub failures: FailureLog,
+}
+
+impl CatalogueFollower {
+    /// Keeps `records` equal to the ledger's, until a fatal error.
+    pub async fn follow_ledger(&self) -> Result<()> {
+        loop {
+            let version = self.view.wait_for(|_| true).await.catalogue_version;
+            let records = match version {
+                None => Default::default(),
+                Some(_) => {
+                    (self
+                        .failures
+                        .retry_step("catalogue", || read_records(&*self.ledger)))
+                    .await?
+                }
+            };
+            (self.records).send_replace(Some(Arc::new(LoadedRecords { version, records })));
+            (self.view.wait_for(|head| head.catalogue_version != version)).await;
+        }
+    }
+
+    /// Gives the ledger the records that a restore has taken from it. It must precede [`Self::follow_log`].
+    pub async fn import_records(&self) -> Result<()> {
+        let import = || import_records(&*self.ledger, &self.blobs);
+        Ok(self
+            .failures
+            .retry_step("catalogue", import)
+            .await
+            .map(drop)?)
+    }
+
+    /// Records each change of a task in the log, and deletes the ended ones there, until a fatal error.
+    pub async fn follow_log(&self) -> Result<()> {
+        tokio::try_join!(biased; self.record_changes(), self.delete_ended_tasks()).map(drop)
+    }
+
+    async fn record_changes(&self) -> Result<()> {
+        let find_change = |state: &VerifiedState, loaded: &LoadedRecords| {
+            (!list_changed_records(&loaded.records, state.certified()).is_empty())
+                .then(|| state.clone())
+        };
+        loop {
+            let state = self.wait_for_value(find_change).await;
+            let attempt = async {
+                // What a device has seen must outlast the loss of a replica, and be in the base of a recovery.
+                self.quorum.relay_state(&state).await?;
+                record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
+                let records = read_records(&*self.ledger).await?;
+                for record in list_changed_records(&records, state.certified()) {
+                    store_record(&*self.ledger, &self.blobs, &record).await?;
+                }
+                self.view.refresh().await
+            };
+            match attempt.await {
+                Ok(head) => {
+                    let mut receiver = self.records.subscribe();
+                    let is_current =
+                        |loaded: &Arc<LoadedRecords>| loaded.version >= head.catalogue_version;
+                    drop(
+                        receiver
+                            .wait_for(|loaded| loaded.iter().any(is_current))
+                            .await,
+                    );
+                }
+                Err(error) => self.failures.back_off("catalogue", error).await?,
+            }
+        }
+    }
+
+    async fn delete_ended_tasks(&self) -> Result<()> {
+        let list_ended = |state: &VerifiedState, loaded: &LoadedRecords| {
+            let ended = (state.state().tasks.iter()).filter(|(_, task)| task.has_ended());
+            let records = ended.filter_map(|(task_id, _)| loaded.records.get(task_id));
+            Some(Vec::from_iter(
+                records.filter(|record| record.has_ended).cloned(),
+            ))
+            .filter(|records| !records.is_empty())
+        };
+        loop {
+            self.wait_for_value(list_ended).await;
+            if !self.view.wait_for(|_| true).await.is_led_by(self.process) {
+                sleep(FOLLOWER_DELETION_DELAY).await;
+            }
+            for record in self.wait_for_value(list_ended).await {
+                // A damaged record of that task must not end the first.
+                if let Err(error) = self.delete_task(record.compute_id(), &record).await {
+                    self.failures.report_failure("delete task", &error);
+                    sleep(FOLLOWER_DELETION_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn delete_task(&self, task_id: TaskId, record: &TaskRecord) -> Result<()> {
+        let trust: Trust = record.derive_trust(self.trust.file())?;
+        let ledger = TaskLedger::new(self.ledger.clone(), task_id);
+        let blobs = self.blobs.with_prefix(&build_task_prefix(task_id));
+        let head = open_task(&ledger, &blobs, &trust, record).await?;
+        archive_task(&blobs, &head.ok_or(StateError::LinkPending)?, record).await?;
+        // A ledger that was restored beside new stores has the only copy.
+        store_record(&*self.ledger, &self.blobs, record).await?;
+        self.quorum.delete_task(task_id).await?;
+        tracing::info!(
+            task = record.name(),
+            "the task has ended, and is deleted from the log"
+        );
+        Ok(())
+    }
+
+    /// Calls `find_value` with each state of the log and each version of the records, until it returns a value.
+    async fn wait_for_value<T>(
+        &self,
+        find_value: impl Fn(&VerifiedState, &LoadedRecords) -> Option<T>,
+    ) -> T {
+        let (mut states, mut records) = (self.quorum.subscribe_state(), self.records.subscribe());
+        loop {
+            let (state, loaded) = (
+                states.borrow_and_update().clone(),
+                records.borrow_and_update().clone(),
+            );
+            if let Some(value) =
+                (state.zip(loaded)).and_then(|(state, loaded)| find_value(&state, &loaded))
+            {
+                return value;
+            }
+            tokio::select! {
+                biased;
+                _ = states.changed() => {}
+                _ = records.changed() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The catalogue as devices read it, and a delegate's requests.
+
+use std::sync::Arc;
+
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase};
+use onesum_protocol::{FIRST_TASK_NAME, TaskDefinition, TaskId, TaskRequest, Trust};
+use onesum_quorum::{CommandError, Quorum, QuorumError, TaskChangeError};
+use onesum_state::StateError;
+use onesum_state::catalogue::list_changed_records;
+use onesum_state::ledger::{Head, LedgerView};
+
+use super::{LoadedRecords, RecordSender};
+use crate::error::Result;
+use crate::lifecycle::{Lifecycle, Unready};
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+
+/// Fails if this node cannot serve the task beside its others.
+pub(crate) type CapacityCheck = Box<dyn Fn(Trust) -> Result<()> + Send + Sync>;
+
+/// All parts are the first task's.
+pub(crate) struct CatalogueRequests {
+    pub records: RecordSender,
+    pub quorum: Quorum,
+    pub view: Arc<LedgerView>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub check_capacity: CapacityCheck,
+}
+
+impl CatalogueRequests {
+    /// Returns a head and the records that include every change which finished before this call.
+    pub async fn refresh_records(&self) -> RequestResult<(Arc<Head>, Arc<LoadedRecords>)> {
+        // Only the replicas and the stores can show that the ledger has lost a task.
+        if !self.lifecycle.is_started() {
+            return Err(Unready::LedgerUnchecked.into());
+        }
+        let head = apply_storage_timeout(self.view.refresh()).await??;
+        let is_current = |loaded: &LoadedRecords| loaded.version >= head.catalogue_version;
+        let loaded = self.wait_for_records(is_current).await?;
+        Ok((head, loaded))
+    }
+
+    pub async fn list_tasks(&self) -> RequestResult<Catalogue> {
+        let (head, loaded) = self.refresh_records().await?;
+        let mut records = Vec::from_iter(loaded.records.values());
+        records.sort_by_key(|record| record.latest_definition().created_task_count);
+        let entries = records
+            .iter()
+            .map(|record| record.to_entry(&head.map.value));
+        let state = self.quorum.get_state().ok_or(Unready::Starting)?;
+        Ok(Catalogue {
+            created_task_count: state.state().created_task_count,
+            tasks: [describe_first_task(&head)]
+                .into_iter()
+                .chain(entries)
+                .collect(),
+        })
+    }
+
+    /// Every device calls this, so a task that has not ended is served from memory.
+    pub async fn find_task(&self, name_or_id: &str) -> RequestResult<TaskEntry> {
+        let cached = (self.view.head().zip(self.records.borrow().clone()))
+            .and_then(|(head, loaded)| find_entry(&head, &loaded, name_or_id));
+        if let Some(entry) = cached.filter(|entry| entry.state != TaskPhase::Ended) {
+            return Ok(entry);
+        }
+        let (head, loaded) = self.refresh_records().await?;
+        find_entry(&head, &loaded, name_or_id).ok_or_else(|| {
+            let detail = format!(
+                "no task has the name or id {name_or_id:?}; `onesum task list` shows the tasks"
+            );
+            RequestError::new(ErrorCode::UnknownTask, detail)
+        })
+    }
+
+    /// Has the log decide `change`, and returns once the catalogue shows it.
+    pub async fn change_task(&self, change: &TaskChange) -> RequestResult<TaskEntry> {
+        let request = &change.request;
+        let (head, _) = self.refresh_records().await?;
+        let trust = head.trust.clone();
+        // A stranger's request must cause no call to the replicas that the ledger's policy can avoid.
+        let known = self.quorum.get_state().ok_or(Unready::Starting)?;
+        let is_delegate = |key| {
+            known
+                .state()
+                .list_delegates()
+                .iter()
+                .any(|one| one.key == key)
+        };
+        let is_policy_current = known.chain().policy() == trust.task.policy();
+        if request.verify(&[request.signer]).is_err()
+            || (is_policy_current && !is_delegate(request.signer))
+        {
+            return Err(reject_change(TaskChangeError::Unauthorized));
+        }
+        let state = apply_storage_timeout(self.quorum.fetch_state())
+            .await?
+            .map_err(convert_quorum_error)?;
+        (state.state().check_task_request(request)).map_err(reject_change)?;
+        if let TaskRequest::Create { spec, .. } | TaskRequest::Reshape { spec, .. } =
+            &request.statement
+        {
+            let definition = TaskDefinition {
+                first_spec_digest: spec.compute_digest().unwrap_or_default(),
+                created_task_count: state.state().created_task_count,
+                link_digest: trust.task.link_digest().unwrap_or_default(),
+                spec: spec.clone(),
+            };
+            let planned = trust.for_task(&definition).map_err(StateError::from)?;
+            (self.check_capacity)(planned)
+                .map_err(|error| RequestError::new(ErrorCode::LimitExceeded, error))?;
+        }
+        let decision = apply_storage_timeout(self.quorum.decide_task_request(request)).await?;
+        let task_id = decision.map_err(convert_quorum_error)?;
+        self.wait_for_entry(task_id).await
+    }
+
+    async fn wait_for_entry(&self, task_id: TaskId) -> RequestResult<TaskEntry> {
+        let state = self.quorum.get_state().ok_or(Unready::Starting)?;
+        let is_first = task_id.0 == state.state().roster.deployment_id;
+        let has_change = |head: &Head| !is_first || head.last_round.is_some();
+        apply_storage_timeout(self.view.wait_for(has_change)).await?;
+        let is_recorded = |loaded: &LoadedRecords| {
+            let changed = list_changed_records(&loaded.records, state.certified());
+            changed.iter().all(|record| record.compute_id() != task_id)
+        };
+        self.wait_for_records(is_recorded).await?;
+        self.find_task(&task_id.to_string()).await
+    }
+
+    async fn wait_for_records(
+        &self,
+        predicate: impl Fn(&LoadedRecords) -> bool,
+    ) -> RequestResult<Arc<LoadedRecords>> {
+        let mut receiver = self.records.subscribe();
+        let waiting = async {
+            let loaded = receiver
+                .wait_for(|loaded| loaded.as_deref().is_some_and(&predicate))
+                .await;
+            loaded.ok().and_then(|loaded| loaded.clone())
+        };
+        Ok(apply_storage_timeout(waiting)
+            .await?
+            .ok_or(Unready::Starting)?)
+    }
+}
+
+fn describe_first_task(head: &Head) -> TaskEntry {
+    TaskEntry {
+        name: FIRST_TASK_NAME.into(),
+        task_id: head.trust.task.id(),
+        state: TaskPhase::new(head.last_round.is_some(), head.has_ended()),
+        last_round: head.last_round,
+        round_settings: head.settings,
+        versions: Vec::new(),
+    }
+}
+
+fn find_entry(head: &Head, loaded: &LoadedRecords, name_or_id: &str) -> Option<TaskEntry> {
+    let task_id = name_or_id.parse().ok().map(TaskId);
+    if name_or_id == FIRST_TASK_NAME || task_id == Some(head.trust.task.id()) {
+        return Some(describe_first_task(head));
+    }
+    let record = onesum_state::catalogue::find_record(&loaded.records, name_or_id)?;
+    Some(record.to_entry(&head.map.value))
+}
+
+fn convert_quorum_error(error: QuorumError) -> RequestError {
+    match error {
+        QuorumError::InvalidCommand(CommandError::InvalidTaskChange(error)) => reject_change(error),
+        error => StateError::from(error).into(),
+    }
+}
+
+fn reject_change(error: TaskChangeError) -> RequestError {
+    use TaskChangeError as Error;
+    let code = match error {
+        Error::Unauthorized => ErrorCode::InvalidSignature,
+        Error::LimitExceeded(_) | Error::TooManyTasks | Error::TooManyDeletedTasks => {
+            ErrorCode::LimitExceeded
+        }
+        Error::OtherTaskCount { .. } | Error::OtherVersion { .. } => {
+            let detail = format!("the request is replayed or outdated: {error}");
+            return RequestError::new(ErrorCode::StaleRequest, detail);
+        }
+        Error::UnknownTask => ErrorCode::UnknownTask,
+        Error::NameInUse | Error::ReshapePending | Error::Retired | Error::NotCreated => {
+            ErrorCode::TaskConflict
+        }
+        _ => ErrorCode::BadRequest,
+    };
+    RequestError::new(code, error)
+}

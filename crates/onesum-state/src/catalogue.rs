@@ -1,0 +1,318 @@
+//! What the deployment keeps of each created task, also after the replicas' log has deleted it.
+//!
+//! A record follows the log, and is in the stores before it is in the ledger. So a ledger that has lost it
+//! gets it back, and a task is deleted from the log only once its record has the last outcome.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::catalogue::{TaskEntry, TaskPhase, TaskVersion};
+use onesum_protocol::{
+    Certificate, Document, Outcome, RoundNumber, RoundSettings, TaskDefinition, TaskId, Trust,
+};
+use onesum_quorum::CertifiedState;
+use onesum_storage::{
+    BlobError, BlobName, BlobStore, CheckpointStore, ClusterMap, CommitStatus, Ledger, Transaction,
+};
+
+use crate::blobs::{BATCHES, CATALOGUE, CHECKPOINTS, build_outcome_directory};
+use crate::error::{Result, StateError};
+use crate::ledger::{Head, Versioned, keys, open_later_task, select_settings};
+
+/// Each conflict is the write of a later record, or of a step of the task's end.
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+/// The records of a deployment.
+pub type TaskRecords = BTreeMap<TaskId, TaskRecord>;
+
+/// One created task.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaskRecord {
+    /// The `recovery_count` and `log_index` of the state that last changed the record. The later record wins.
+    pub log_position: (u32, u64),
+    /// Each spec, oldest first. It is never empty.
+    #[borsh(deserialize_with = "read_versions")]
+    pub versions: Vec<TaskVersion>,
+    /// The settings with which the delegate created the task.
+    pub round_settings: RoundSettings,
+    /// Set once the task is retired.
+    pub last_round: Option<RoundNumber>,
+    /// Whether the task has no round left, or the log no longer has it.
+    pub has_ended: bool,
+    /// The last outcome of a task that has ended.
+    pub last_outcome: Option<Certificate<Outcome>>,
+}
+
+impl Document for TaskRecord {
+    const NAME: &'static str = "task record";
+    const MAGIC: [u8; 4] = *b"1SLT";
+}
+
+fn read_versions(reader: &mut impl std::io::Read) -> std::io::Result<Vec<TaskVersion>> {
+    Some(Vec::deserialize_reader(reader)?)
+        .filter(|versions| !versions.is_empty())
+        .ok_or_else(|| std::io::Error::other("versions is empty"))
+}
+
+impl TaskRecord {
+    /// The definition with the latest spec.
+    pub fn latest_definition(&self) -> &TaskDefinition {
+        &self.versions[self.versions.len() - 1].definition
+    }
+
+    /// The task's name.
+    pub fn name(&self) -> &str {
+        &self.latest_definition().spec.name
+    }
+
+    /// Computes the task's id.
+    pub fn compute_id(&self) -> TaskId {
+        self.latest_definition().compute_id()
+    }
+
+    /// Returns the task's trust, under the chain of `first_trust`.
+    pub fn derive_trust(&self, first_trust: &Trust) -> Result<Trust> {
+        Ok(first_trust.for_task(&self.versions[0].definition)?)
+    }
+
+    /// Describes the task to devices, with the settings in force under `map`.
+    pub fn to_entry(&self, map: &ClusterMap) -> TaskEntry {
+        let task_id = self.compute_id();
+        TaskEntry {
+            name: self.name().to_owned(),
+            task_id,
+            state: TaskPhase::new(self.last_round.is_some(), self.has_ended),
+            last_round: self.last_round,
+            round_settings: select_settings(map, task_id, Some(self.round_settings)),
+            versions: self.versions.clone(),
+        }
+    }
+
+    /// The padding makes the order of one task's directories that of its records.
+    fn build_directory(&self) -> String {
+        let (recovery_count, log_index) = self.log_position;
+        format!(
+            "{}/{recovery_count:010}-{log_index:020}",
+            build_task_directory(self.compute_id())
+        )
+    }
+}
+
+fn build_task_directory(task_id: TaskId) -> String {
+    format!("{CATALOGUE}/{:.32}", task_id.to_string())
+}
+
+/// Returns the record with the id `name_or_id`, or else the latest with that name.
+pub fn find_record<'a>(records: &'a TaskRecords, name_or_id: &str) -> Option<&'a TaskRecord> {
+    let named = records
+        .values()
+        .filter(|record| record.name() == name_or_id);
+    (name_or_id
+        .parse()
+        .ok()
+        .and_then(|digest| records.get(&TaskId(digest))))
+    .or_else(|| {
+        named.max_by_key(|record| {
+            (
+                !record.has_ended,
+                record.latest_definition().created_task_count,
+            )
+        })
+    })
+}
+
+/// Returns the records that the verified state `certified` adds to `records`, or changes.
+pub fn list_changed_records(records: &TaskRecords, certified: &CertifiedState) -> Vec<TaskRecord> {
+    let state = &certified.state;
+    let log_position = (state.recovery_count, state.log_index);
+    let live = state.tasks.iter().filter_map(|(task_id, task)| {
+        let (plan, held) = (task.plan.as_ref()?, records.get(task_id));
+        let mut versions = held.map(|held| held.versions.clone()).unwrap_or_default();
+        if versions.last().map(|last| &last.definition) != Some(&plan.definition) {
+            let undescribed = task.next_round.advance_by(task.descriptors.len() as u64);
+            let described = task
+                .descriptors
+                .iter()
+                .filter_map(|one| Some((one.round, task.find_definition(one.round)?)));
+            for (round, definition) in described.chain([(undescribed, plan.definition.clone())]) {
+                if versions
+                    .last()
+                    .is_none_or(|last| last.definition != definition)
+                {
+                    let first_round = if versions.is_empty() {
+                        RoundNumber::FIRST
+                    } else {
+                        round
+                    };
+                    versions.push(TaskVersion {
+                        first_round,
+                        definition,
+                    });
+                }
+            }
+        }
+        let last_outcome = certified.outcomes.get(task_id).filter(|_| task.has_ended());
+        let record = TaskRecord {
+            log_position: held.map_or(log_position, |held| held.log_position),
+            versions,
+            round_settings: plan.round_settings,
+            last_round: task.last_round,
+            has_ended: task.has_ended(),
+            // Another quorum may have signed the copy that the record has.
+            last_outcome: (held.and_then(|held| held.last_outcome.as_ref()))
+                .filter(|held| Some(&held.statement) == last_outcome.map(|last| &last.statement))
+                .or(last_outcome)
+                .cloned(),
+        };
+        held.is_none_or(|held| *held != record && held.log_position < log_position)
+            .then_some(record)
+    });
+    // A recovery from a state before its creation drops a task.
+    let dropped = records.iter().filter(|(task_id, held)| {
+        !held.has_ended && held.log_position < log_position && !state.tasks.contains_key(task_id)
+    });
+    let dropped = dropped.map(|(_, held)| TaskRecord {
+        has_ended: true,
+        ..held.clone()
+    });
+    (live.chain(dropped))
+        .map(|record| TaskRecord {
+            log_position,
+            ..record
+        })
+        .collect()
+}
+
+/// Reads the ledger's records. It skips one that is damaged, which [`import_records`] then replaces.
+pub async fn read_records(ledger: &dyn Ledger) -> Result<TaskRecords> {
+    let stored = ledger.scan(keys::CATALOGUE_PREFIX, "").await?;
+    let records = stored.iter().filter_map(|record| {
+        let decoded = Versioned::<TaskRecord>::decode(record);
+        decoded
+            .inspect_err(|error| tracing::error!(%error, "skipping a task's record"))
+            .ok()
+    });
+    Ok(records
+        .map(|record| (record.value.compute_id(), record.value))
+        .collect())
+}
+
+/// Writes `record` to the first task's `blobs` and then to `ledger`, unless that has it or a later one.
+pub async fn store_record(
+    ledger: &dyn Ledger,
+    blobs: &BlobStore,
+    record: &TaskRecord,
+) -> Result<()> {
+    let (task_id, directory) = (record.compute_id(), record.build_directory());
+    let key = format!("{}{task_id}", keys::CATALOGUE_PREFIX);
+    blobs.put(&directory, record.to_bytes().into()).await?;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let stored = ledger.get(&key).await?;
+        let held = (stored.as_ref()).and_then(|held| TaskRecord::from_bytes(&held.value).ok());
+        let condition = match (&stored, held) {
+            (_, Some(held)) if held.log_position >= record.log_position => return Ok(()),
+            (Some(stored), _) => Transaction::new().require_version(&key, stored.version),
+            (None, _) => Transaction::new().require_absent(&key),
+        };
+        let put = (condition.put(&key, record.to_bytes())).put(keys::CATALOGUE, Vec::new());
+        if ledger.commit(put).await? != CommitStatus::Conflict {
+            return Ok(());
+        }
+    }
+    Err(StateError::LedgerContended)
+}
+
+/// Makes `ledger` and the first task's `blobs` both hold the later of their records of each task, and returns those.
+pub async fn import_records(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<TaskRecords> {
+    let (records, names) = (read_records(ledger).await?, blobs.list(CATALOGUE).await?);
+    let held = BTreeMap::from_iter(
+        records
+            .iter()
+            .map(|(&task_id, record)| (build_task_directory(task_id), record.build_directory())),
+    );
+    let find_held = |name: &BlobName| held.get(name.directory.rsplit_once('/')?.0);
+    let mut is_changed = false;
+    for name in names
+        .iter()
+        .filter(|name| find_held(name) < Some(&name.directory))
+    {
+        match blobs.get(name).await {
+            // A later record has replaced it since the listing.
+            Err(BlobError::NotFound(_)) => {}
+            content => store_record(ledger, blobs, &TaskRecord::from_bytes(&content?)?).await?,
+        }
+        is_changed = true;
+    }
+    let directories =
+        std::collections::BTreeSet::from_iter(names.iter().map(|name| &name.directory));
+    for record in
+        (records.values()).filter(|record| !directories.contains(&record.build_directory()))
+    {
+        store_record(ledger, blobs, record).await?;
+    }
+    for name in names
+        .iter()
+        .filter(|name| find_held(name) > Some(&name.directory))
+    {
+        if let Err(error) = blobs.delete(name).await {
+            tracing::debug!(%error, "cannot delete a superseded task record");
+        }
+    }
+    match is_changed {
+        true => read_records(ledger).await,
+        false => Ok(records),
+    }
+}
+
+/// Like [`open_later_task`]. If the task has ended, its head then has the last outcome, the stores have that
+/// certificate, and no record of a round remains. `ledger`, `blobs` and `trust` are the task's.
+pub async fn open_task(
+    ledger: &dyn Ledger,
+    blobs: &BlobStore,
+    trust: &Trust,
+    record: &TaskRecord,
+) -> Result<Option<Head>> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let Some(head) = open_later_task(ledger, trust, record).await? else {
+            return Ok(None);
+        };
+        blobs.stores().apply_map(&head.map.value)?;
+        let transaction = match record.last_round {
+            _ if !record.has_ended => None,
+            Some(last_round) if head.last_round.is_none() => {
+                Some(head.build_retirement(last_round))
+            }
+            _ => head.build_end(record.last_outcome.as_ref()),
+        };
+        let Some(transaction) = transaction else {
+            return Ok(Some(head));
+        };
+        archive_last_outcomes(blobs, &head, record).await?;
+        let _read_back = ledger.commit(transaction).await?;
+    }
+    Err(StateError::LedgerContended)
+}
+
+/// Archives the last outcome of an ended task, and deletes the blobs that only its rounds needed. The log
+/// may then delete the task. `head` is the result of [`open_task`].
+pub async fn archive_task(blobs: &BlobStore, head: &Head, record: &TaskRecord) -> Result<()> {
+    archive_last_outcomes(blobs, head, record).await?;
+    let store = CheckpointStore::new(blobs.stores().clone());
+    for directory in [CHECKPOINTS, BATCHES] {
+        if let Err(error) = store.delete_where(directory, |_| true).await {
+            tracing::debug!(%error, directory, "a store keeps blobs of an ended task");
+        }
+    }
+    Ok(())
+}
+
+async fn archive_last_outcomes(blobs: &BlobStore, head: &Head, record: &TaskRecord) -> Result<()> {
+    let recorded = head.last_certificate();
+    let unrecorded = (record.last_outcome.iter())
+        .filter(|last| recorded.is_none_or(|held| held.statement != last.statement));
+    for certificate in recorded.into_iter().chain(unrecorded) {
+        let directory = build_outcome_directory(certificate.statement.round());
+        blobs.put(&directory, certificate.to_bytes().into()).await?;
+    }
+    Ok(())
+}
