@@ -112,10 +112,11 @@ impl VerifiedLedger<'_> {
         store: &CheckpointStore,
     ) -> Result<Vec<CheckpointLocation>> {
         let head = self.read_head().await?;
-        let (max_clients, mut locations) = (self.get_task().parameters().max_clients, Vec::new());
+        let (task, mut locations) = (self.read_versioned_task().await?, Vec::new());
         // No round past the lookahead has been announced, so none has members.
         let rounds = (head.pending_round().0..=head.open_round().0).map(RoundNumber);
         for round in rounds.take(DESCRIPTOR_LOOKAHEAD as usize) {
+            let max_clients = task.for_round(round).parameters().max_clients;
             let log = RoundLog::read(&*self.marks.ledger, round, max_clients).await?;
             locations.extend(list_round_blobs(store, &log).await?);
         }

@@ -55,15 +55,23 @@ impl VerifiedLedger<'_> {
         command(&task.verify_ledger().await?).await
     }
 
+    /// Returns the task with every version that the ledger's catalogue has of it.
+    pub(crate) async fn read_versioned_task(&self) -> Result<onesum_protocol::Task> {
+        let trust = self.marks.trust.get();
+        let records = read_records(self.admin.get_ledger()).await?;
+        Ok(match records.get(&trust.task.id()) {
+            Some(record) => record.derive_trust(&trust)?.task,
+            None => trust.task.clone(),
+        })
+    }
+
     /// Lists every created task that the ledger or the stores have, and gives each the record that it lacks.
     /// A task that a recovery has dropped together with its link is left out, since nothing verifies its rounds.
     pub(crate) async fn list_created_tasks(&self) -> Result<Vec<TaskRecord>> {
         let trust = self.marks.trust.get();
         let records = import_records(self.admin.get_ledger(), self.admin.get_blobs()).await?;
-        Ok(Vec::from_iter(
-            records
-                .into_values()
-                .filter(|record| record.derive_trust(&trust).is_ok()),
-        ))
+        Ok(Vec::from_iter(records.into_values().filter(|record| {
+            !record.is_first_task() && record.derive_trust(&trust).is_ok()
+        })))
     }
 }

@@ -151,7 +151,10 @@ impl MemoryBudget {
     /// Plans rounds of `min_member_count` members for a task beside the first. Its `total_bytes` omits what the
     /// tasks share, which the first task's budget has.
     pub(crate) fn plan_later_task(trust: &Trust) -> Self {
-        let sizes = TaskSizes::new(&trust.task, trust.has_models == Some(true));
+        let sizes = TaskSizes::new(
+            trust.task.select_larger_version(),
+            trust.has_models == Some(true),
+        );
         let total_bytes = sizes.compute_own_bytes(trust.task.parameters().min_member_count.into());
         Self {
             total_bytes,

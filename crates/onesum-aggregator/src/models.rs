@@ -57,7 +57,13 @@ impl Models {
         self.check_model(round, model, stored).await?;
         if !head.retention.is_expired(round) {
             self.files
-                .store_file(&head.trust, round, model, size, frames)
+                .store_file(
+                    &head.trust.select_round_spec(round),
+                    round,
+                    model,
+                    size,
+                    frames,
+                )
                 .await?;
         }
         self.commit_assignment(&signed.statement).await

@@ -16,7 +16,7 @@ use prometheus::Registry;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::catalogue::RecordSender;
+use crate::catalogue::{RecordSender, Schemas};
 use crate::config::Settings;
 use crate::error::{AggregatorError, Result};
 use crate::ingest::{SpillFile, Staging};
@@ -55,6 +55,7 @@ pub(crate) struct NodeContext {
     pub checked_epoch: watch::Sender<Option<Digest>>,
     /// The first task keeps it current.
     pub task_records: RecordSender,
+    pub schemas: Arc<Schemas>,
     /// The reporter of each running task but the first.
     pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
 }
@@ -110,6 +111,7 @@ impl NodeContext {
             draining: CancellationToken::new(),
             checked_epoch: watch::Sender::default(),
             task_records: RecordSender::default(),
+            schemas: Schemas::new(blobs.clone()).into(),
             later_reporters: Arc::default(),
             settings,
             ledger,
@@ -123,7 +125,19 @@ impl NodeContext {
 
     /// Returns the context of the deployment's first task.
     pub fn open_first_task(&self) -> Result<TaskContext> {
-        self.open_task(None, self.settings.trust.clone())
+        let trust = &self.settings.trust;
+        match self.find_record(trust.task.id()) {
+            Some(record) => self.open_task(None, record.derive_trust(trust)?),
+            None => self.open_task(None, trust.clone()),
+        }
+    }
+
+    /// Returns the context of the task of `context`, with the versions that the catalogue now has.
+    pub fn reopen_task(&self, context: &TaskContext) -> Result<TaskContext> {
+        match self.find_record(context.trust.task.id()) {
+            Some(record) if !context.is_first() => self.open_created_task(&record),
+            _ => self.open_first_task(),
+        }
     }
 
     /// Returns the context of a created task. See [`Self::open_task`].
@@ -135,7 +149,7 @@ impl NodeContext {
         })
     }
 
-    /// Returns the record of the created task `task_id`, as the ledger last had it.
+    /// Returns the record of the task `task_id`, as the ledger last had it.
     pub fn find_record(&self, task_id: TaskId) -> Option<TaskRecord> {
         self.task_records
             .borrow()
@@ -149,7 +163,15 @@ impl NodeContext {
     /// budget has no room for the task, and dropping the context returns that memory.
     pub fn open_task(&self, name: Option<String>, trust: Trust) -> Result<TaskContext> {
         let (memory_budget, reserved_bytes) = match name {
-            None => (self.memory_budget, 0),
+            // The node's budget covers only the trust file's spec.
+            None => {
+                let [planned_bytes, required_bytes] = [&self.settings.trust, &trust]
+                    .map(|trust| MemoryBudget::plan_later_task(trust).total_bytes);
+                (
+                    self.memory_budget,
+                    required_bytes.saturating_sub(planned_bytes),
+                )
+            }
             Some(_) => {
                 let budget = MemoryBudget::plan_later_task(&trust);
                 (budget, budget.total_bytes)
@@ -159,7 +181,7 @@ impl NodeContext {
             self.spill_file.clone(),
             &self.staging_budget,
             reserved_bytes,
-            &trust.task,
+            trust.task.select_larger_version(),
         )?;
         let task_id = trust.task.id();
         let (ledger, blobs, quorum) = match name {

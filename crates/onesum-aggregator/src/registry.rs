@@ -72,7 +72,6 @@ struct LaterTasks {
 
 struct Entry {
     last_used: Mutex<Instant>,
-    context: Arc<TaskContext>,
     current: Mutex<Arc<RunningTask>>,
     /// Cancelled when the task leaves the registry.
     removed: CancellationToken,
@@ -131,27 +130,26 @@ impl TaskRegistry {
 
     /// Runs exactly the tasks of `loaded` that have not ended.
     fn apply_records(&self, loaded: &LoadedRecords) {
-        let (url_key, mut later) = (self.0.first.context.url_key, self.0.later.write());
-        if later.ids.len() != loaded.records.len() {
+        let (url_key, mut later) = (self.0.first.get_context().url_key, self.0.later.write());
+        if later.ids.len() != loaded.list_created().count() {
             let hash_key = |task_id| hash_url_key(&url_key.for_task(task_id).to_segment());
-            later.ids = (loaded.records.keys().map(|&id| (hash_key(id), id))).collect();
+            later.ids = (loaded.list_created().map(|(&id, _)| (hash_key(id), id))).collect();
         }
         let is_outdated = |task_id: &TaskId, entry: &mut Arc<Entry>| {
-            let is_read_only = entry.context.is_read_only;
+            let is_read_only = entry.get_context().is_read_only;
             (loaded.records.get(task_id)).is_none_or(|record| record.has_ended != is_read_only)
                 || (is_read_only && entry.last_used.lock().elapsed() >= IDLE_TIMEOUT)
         };
         (later.entries.extract_if(.., is_outdated)).for_each(|(_, entry)| entry.stop(&self.0.node));
         for (task_id, record) in loaded
-            .records
-            .iter()
+            .list_created()
             .filter(|(_, record)| !record.has_ended)
         {
             if !later.entries.contains_key(task_id)
                 && let Err(error) = self.start_task(&mut later, record)
             {
                 let error = format!("cannot start task {}: {error}", record.name());
-                (self.0.first.context.failures).report_failure("start task", &error);
+                (self.0.first.get_context().failures).report_failure("start task", &error);
             }
         }
     }
@@ -168,7 +166,7 @@ impl TaskRegistry {
     async fn select_task(&self, path: &str) -> RequestResult<Arc<RunningTask>> {
         let get_first = || self.0.first.current.lock().clone();
         let Some((url_key, rest)) = split_task_path(path)
-            .filter(|(key, _)| !self.0.first.context.url_key.matches_segment(key))
+            .filter(|(key, _)| !self.0.first.get_context().url_key.matches_segment(key))
         else {
             return Ok(get_first());
         };
@@ -186,7 +184,7 @@ impl TaskRegistry {
         let entry = self.0.later.read().entries.get(&task_id).cloned();
         let entry = entry.map_or_else(|| self.open_on_demand(task_id), Ok)?;
         let running = entry.current.lock().clone();
-        if entry.context.is_read_only {
+        if entry.get_context().is_read_only {
             *entry.last_used.lock() = Instant::now();
             let _elapsed = timeout(
                 OPENING_TIMEOUT,
@@ -199,8 +197,9 @@ impl TaskRegistry {
 
     fn apply_latest_records(&self) {
         let loaded = self.0.node.task_records.borrow().clone();
-        let is_new =
-            |loaded: &Arc<LoadedRecords>| loaded.records.len() != self.0.later.read().ids.len();
+        let is_new = |loaded: &Arc<LoadedRecords>| {
+            loaded.list_created().count() != self.0.later.read().ids.len()
+        };
         if let Some(loaded) = loaded.filter(is_new) {
             self.apply_records(&loaded);
         }
@@ -213,7 +212,8 @@ impl TaskRegistry {
         if let Some(entry) = later.entries.get(&task_id) {
             return Ok(entry.clone());
         }
-        let read_only = (later.entries.iter()).filter(|(_, entry)| entry.context.is_read_only);
+        let read_only =
+            (later.entries.iter()).filter(|(_, entry)| entry.get_context().is_read_only);
         if record.has_ended
             && read_only.clone().count() >= MAX_READ_ONLY_COUNT
             && let Some((&oldest_id, _)) =
@@ -242,8 +242,17 @@ impl TaskRegistry {
             let Some(error) = self.run_jobs(&running).await else {
                 return Ok(());
             };
-            let task = entry.context.name.as_deref();
+            let mut context = entry.get_context();
+            let name = context.name.clone();
+            let task = name.as_deref();
             let has_failed = match &error {
+                AggregatorError::Reshaped => {
+                    tracing::info!(task, "restarting the task for its new spec");
+                    let reopened = self.0.node.reopen_task(&context);
+                    (reopened.map(|reopened| context = reopened.into()))
+                        .inspect_err(|error| context.failures.report_failure("start task", error))
+                        .is_err()
+                }
                 AggregatorError::State(StateError::EpochChanged) => {
                     tracing::info!(task, "restarting the task in the ledger's new epoch");
                     false
@@ -251,12 +260,12 @@ impl TaskRegistry {
                 // The supervisor of a process whose only task fails must see that.
                 _ if error.is_confined_to_task() && !self.0.later.read().entries.is_empty() => {
                     tracing::error!(task, %error, "the task has failed, and will restart");
-                    entry.context.metrics.task_failures.inc();
+                    context.metrics.task_failures.inc();
                     true
                 }
                 _ => return Err(error),
             };
-            let successor = entry.replace_runtime(&self.0.node);
+            let successor = entry.replace_runtime(&self.0.node, &context);
             drop(running);
             successor.runtime.lifecycle.set_failed(has_failed);
             let delay = sleep(if has_failed {
@@ -302,24 +311,31 @@ impl Entry {
         Arc::new(Self {
             last_used: Mutex::new(Instant::now()),
             current: Mutex::new(RunningTask::new(node, &context, &removed)),
-            context,
             removed,
         })
     }
 
     /// Ends the task's jobs and requests, as a crash would.
     fn stop(&self, node: &NodeContext) {
-        let _no_restart = self.current.lock();
+        let current = self.current.lock();
         self.removed.cancel();
         node.later_reporters
             .lock()
-            .remove(&self.context.trust.task.id());
+            .remove(&current.runtime.task.trust.task.id());
     }
 
-    fn replace_runtime(&self, node: &Arc<NodeContext>) -> Arc<RunningTask> {
+    fn get_context(&self) -> Arc<TaskContext> {
+        self.current.lock().runtime.task.clone()
+    }
+
+    fn replace_runtime(
+        &self,
+        node: &Arc<NodeContext>,
+        context: &Arc<TaskContext>,
+    ) -> Arc<RunningTask> {
         let mut current = self.current.lock();
         if !self.removed.is_cancelled() {
-            *current = RunningTask::new(node, &self.context, &self.removed);
+            *current = RunningTask::new(node, context, &self.removed);
         }
         current.clone()
     }

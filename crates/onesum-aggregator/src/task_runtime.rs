@@ -6,8 +6,10 @@ use std::time::Duration;
 use axum::Router;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
+use onesum_protocol::DESCRIPTOR_LOOKAHEAD;
 use onesum_state::StateError;
 use onesum_state::catalogue::open_task;
+use onesum_state::ledger::Head;
 use onesum_state::ledger::{Duty, LedgerFollower, LedgerTrust, LedgerView, ProcessId};
 use onesum_state::recovery::{History, LedgerMarks};
 use onesum_state::retry::RETRY_INTERVAL;
@@ -22,7 +24,7 @@ use crate::commit::{
     CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts, Watermarks,
 };
 use crate::confirmation::StateConfirmer;
-use crate::error::Result;
+use crate::error::{AggregatorError, Result};
 use crate::finalize::{CheckpointAdder, CheckpointLoss, Finalizer, OutcomeBuilder, RangeWorker};
 use crate::http::{ErrorReplies, Handlers, build_router};
 use crate::ingest::{Admission, Load, Submissions, Validation, compute_max_upload_size};
@@ -73,7 +75,7 @@ impl TaskRuntime {
             LedgerTrust::new(task.trust.clone()),
             &node.settings.receipt_key,
         );
-        let view = Arc::new(LedgerView::new(trust.root().parameters().max_clients));
+        let view = Arc::new(LedgerView::new(task.trust.task.clone()));
         let ledger_checks = Arc::<LedgerChecks>::default();
         let lifecycle = Arc::new(Lifecycle::new(node.draining.clone()));
         Arc::new(Self {
@@ -95,7 +97,10 @@ impl TaskRuntime {
             )
             .into(),
             replica_probe: Arc::default(),
-            admission: Admission::new(compute_max_upload_size(trust.root())).into(),
+            admission: Admission::new(compute_max_upload_size(
+                task.trust.task.select_larger_version(),
+            ))
+            .into(),
             validation: Arc::default(),
             losses: Arc::default(),
             commit_queue: Arc::default(),
@@ -313,7 +318,33 @@ impl TaskRuntime {
             self.build_witness_checker().run().boxed(),
             self.clone().run_monitors().boxed(),
             self.clone().start_and_finalize().boxed(),
+            self.clone().stop_at_reshape().boxed(),
         ]
+    }
+
+    /// Whether the catalogue has versions that this runtime was not built for.
+    fn is_reshaped(&self) -> bool {
+        let task = &self.task.trust.task;
+        (self.node.find_record(task.id())).is_some_and(|record| record.versions != task.versions())
+    }
+
+    /// Ends the runtime once a round of a new spec has been described. That follows an outcome, so the restart
+    /// interrupts no finalization and few uploads, and it precedes the spec's first upload by seven rounds.
+    async fn stop_at_reshape(self: Arc<Self>) -> Result<()> {
+        let mut records = self.node.task_records.subscribe();
+        while !self.is_reshaped() {
+            let _sender_outlives_runtime = records.changed().await;
+        }
+        let record = self.node.find_record(self.task.trust.task.id());
+        let held_count = self.task.trust.task.versions().len();
+        let next = record.and_then(|record| record.versions.get(held_count).cloned());
+        if let Some(next) = next.filter(|_| self.lifecycle.is_started()) {
+            let is_described = |head: &Head| {
+                next.first_round < head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD)
+            };
+            self.view.wait_for(is_described).await;
+        }
+        Err(AggregatorError::Reshaped)
     }
 
     /// The record of an ended task has its last outcome, so no comparison with the replicas can add anything.
@@ -408,6 +439,17 @@ impl TaskRuntime {
     async fn start_and_finalize(self: Arc<Self>) -> Result<()> {
         let (reconciler, witness_checker) = (self.build_reconciler(), self.build_witness_checker());
         witness_checker.check_ledger_at_start().await?;
+        // A round's log cannot be read without that round's `max_clients`.
+        drop(
+            self.node
+                .task_records
+                .subscribe()
+                .wait_for(Option::is_some)
+                .await,
+        );
+        if self.is_reshaped() {
+            return Err(AggregatorError::Reshaped);
+        }
         reconciler.reconcile_at_start().await?;
         witness_checker.check_stores().await?;
         if self.task.is_first() {
@@ -486,6 +528,7 @@ impl TaskRuntime {
     pub fn build_catalogue_requests(&self) -> CatalogueRequests {
         let node = self.node.clone();
         CatalogueRequests {
+            schemas: self.node.schemas.clone(),
             records: self.node.task_records.clone(),
             quorum: self.task.quorum.clone(),
             view: self.view.clone(),
@@ -521,7 +564,6 @@ impl TaskRuntime {
         Scheduler {
             has_models: self.task.has_models,
             wall_clock: self.node.wall_clock.clone(),
-            min_member_count: self.task.trust.task.parameters().min_member_count,
             name: self.node.settings.name.clone(),
             process: self.process,
             ledger: self.task.ledger.clone(),
@@ -545,7 +587,7 @@ impl TaskRuntime {
     }
 
     fn build_pacing(&self) -> Pacing {
-        let layout = self.task.trust.task.layout();
+        let layout = self.task.trust.task.select_larger_version().layout();
         Pacing::new(
             self.node.settings.commit_interval,
             onesum_crypto::MaskedSum::get_checkpoint_size(layout),
@@ -647,9 +689,9 @@ impl TaskRuntime {
         /// A stage of a healthy finalization handles at least this many bytes of a sum per second.
         const MIN_STAGE_RATE: f64 = 32e6;
         let transfer_size = match duty {
-            Duty::Finalize => {
-                onesum_crypto::MaskedSum::get_checkpoint_size(self.task.trust.task.layout())
-            }
+            Duty::Finalize => onesum_crypto::MaskedSum::get_checkpoint_size(
+                self.task.trust.task.select_larger_version().layout(),
+            ),
             _ => 0,
         };
         Lease {

@@ -104,10 +104,10 @@ impl Client {
     ) -> Result<TaskEntry, ClientError> {
         let catalogue = self.fetch_catalogue().await?;
         let entry = find_entry(&catalogue, name)?;
-        let latest = entry
-            .latest_definition()
-            .ok_or(TaskOptionsError::FirstTask)?;
-        let spec = options.reshape_spec(&latest.spec, &self.trust.trainer_keys)?;
+        let spec = options.reshape_spec(
+            &self.trust.describe_latest_spec(entry),
+            &self.trust.trainer_keys,
+        )?;
         let (task_id, expected) = (entry.task_id, spec.clone());
         let has_effect = |entry: &TaskEntry| {
             entry.task_id == task_id
@@ -162,7 +162,7 @@ impl Client {
             schema: options
                 .schema
                 .as_ref()
-                .and_then(|schema| schema.to_trust_entry()),
+                .map(|schema| schema.to_compact_json()),
         };
         let body = serde_json::to_vec(&change).expect("a change has only string keys");
         let parse = |status, body: &[u8]| {
@@ -198,18 +198,12 @@ impl Client {
     }
 
     fn check_entry(&self, entry: &TaskEntry) -> Result<(), RequestError> {
-        let is_consistent = match entry.name == FIRST_TASK_NAME {
-            true => {
-                entry.versions.is_empty()
-                    && entry.task_id == TaskId(self.trust.task.deployment_id())
-            }
-            false => {
-                !entry.versions.is_empty()
-                    && check_task_name(&entry.name).is_ok()
-                    && (entry.versions.iter().map(|version| &version.definition))
-                        .all(|one| one.spec.name == entry.name && one.compute_id() == entry.task_id)
-            }
-        };
+        let is_first_task = entry.task_id == TaskId(self.trust.task.deployment_id());
+        let is_consistent = is_first_task == (entry.name == FIRST_TASK_NAME)
+            && (is_first_task || !entry.versions.is_empty())
+            && check_task_name(&entry.name).is_ok()
+            && (entry.versions.iter().map(|version| &version.definition))
+                .all(|one| one.spec.name == entry.name && one.compute_id() == entry.task_id);
         is_consistent.then_some(()).ok_or(RequestError::UnknownTask)
     }
 }

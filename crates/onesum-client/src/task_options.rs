@@ -1,8 +1,7 @@
 //! Turns the options of a new or reshaped task into its spec.
 
 use onesum_protocol::{
-    FIRST_TASK_NAME, MIN_MEMBER_COUNT, PublicKey, RoundSettings, SELECT_ALL_PPM, TaskError,
-    TaskSpec, ValueType,
+    MIN_MEMBER_COUNT, PublicKey, RoundSettings, SELECT_ALL_PPM, TaskError, TaskSpec, ValueType,
 };
 use onesum_tensors::{Schema, SchemaError};
 
@@ -51,6 +50,7 @@ impl TaskOptions {
             max_clients: 65_535,
             selection_ppm: SELECT_ALL_PPM,
             schema_digest: None,
+            noise_permille: 0,
             arm: None,
         };
         self.apply_to(defaults, default_trainers)
@@ -110,6 +110,7 @@ impl TaskOptions {
                     (schema.task_value_bits(), schema.value_type());
                 spec.norm_bound = schema.select_norm_bound(self.norm_bound)?;
                 spec.schema_digest = Some(schema.digest());
+                spec.noise_permille = schema.compute_noise_permille();
                 let min_member_count = schema.select_min_member_count(self.min_member_count)?;
                 spec.min_member_count = min_member_count.unwrap_or(spec.min_member_count);
             }
@@ -151,8 +152,6 @@ pub enum TaskOptionsError {
     RoundSettings,
     #[error("the task already has this spec")]
     NoChange,
-    #[error("the spec of the task `{FIRST_TASK_NAME}` is in the trust file; create another task")]
-    FirstTask,
     #[error("the task `{0}` is already retired")]
     Retired(String),
 }

@@ -8,7 +8,13 @@ use onesum_protocol::{
 
 use crate::{CommandError, LogState, SeedShare, TaskState, VerifiedState};
 
-/// What the log knows about a task that a delegate created.
+/// The first task has the settings of the cluster map.
+const UNUSED_SETTINGS: RoundSettings = RoundSettings {
+    round_seconds: 1,
+    retained_rounds: 1,
+};
+
+/// What the log knows about a task that a delegate created or reshaped.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TaskPlan {
     /// Its spec is that of the rounds that are described from now on.
@@ -20,7 +26,7 @@ pub struct TaskPlan {
 }
 
 impl TaskState {
-    /// Returns the definition of a created task's described `round`.
+    /// Returns the definition of a described `round`, unless it has the trust file's spec.
     pub fn find_definition(&self, round: RoundNumber) -> Option<TaskDefinition> {
         let plan = self.plan.as_ref()?;
         let descriptor = (self.descriptors.iter()).find(|descriptor| descriptor.round == round)?;
@@ -41,14 +47,46 @@ impl TaskState {
         (self.plan.as_ref()).map_or(FIRST_TASK_NAME, |plan| &plan.definition.spec.name)
     }
 
-    /// The version of the latest spec. That of a task of the genesis is 1.
+    /// The version of the latest spec. The trust file's is 1.
     pub fn spec_version(&self) -> u32 {
         (self.plan.as_ref()).map_or(1, |plan| plan.definition.spec.version)
     }
 
+    /// Whether a delegate created the task, so that it is not the trust file's.
+    pub fn is_created(&self) -> bool {
+        (self.plan.as_ref()).is_some_and(|plan| !plan.definition.is_first_task())
+    }
+
+    fn is_reshape_pending(&self) -> bool {
+        (self.descriptors.iter()).any(|held| held.spec_digest != self.spec_digest)
+    }
+
+    fn replace_spec(&mut self, task_id: TaskId, spec: &TaskSpec) -> Result<(), TaskChangeError> {
+        if self.is_reshape_pending() {
+            return Err(TaskChangeError::ReshapePending);
+        }
+        if spec.name != self.name() {
+            return Err(TaskChangeError::OtherName);
+        }
+        let Some(plan) = &mut self.plan else {
+            self.plan = Some(TaskPlan {
+                definition: TaskDefinition::for_first_task(task_id.0, spec.clone()),
+                previous_spec: None,
+                round_settings: UNUSED_SETTINGS,
+            });
+            return Ok(());
+        };
+        // A device checks a model's assignment before it has its round's certified descriptor.
+        if spec.trainer_keys != plan.definition.spec.trainer_keys {
+            return Err(TaskChangeError::OtherTrainers);
+        }
+        plan.previous_spec = Some(std::mem::replace(&mut plan.definition.spec, spec.clone()));
+        Ok(())
+    }
+
     /// Drops the previous spec once no described round has it.
     pub(crate) fn drop_unused_spec(&mut self) {
-        let is_used = (self.descriptors.iter()).any(|held| held.spec_digest != self.spec_digest);
+        let is_used = self.is_reshape_pending();
         if let Some(plan) = self.plan.as_mut().filter(|_| !is_used) {
             plan.previous_spec = None;
         }
@@ -107,15 +145,7 @@ impl LogState {
                 let spec_digest = check_spec(&delegate, spec)?;
                 let task =
                     self.get_active_task(&delegate, task_id, spec.version.wrapping_sub(1))?;
-                let plan = task.plan.as_mut().ok_or(TaskChangeError::NotCreated)?;
-                if plan.previous_spec.is_some() {
-                    return Err(TaskChangeError::ReshapePending);
-                }
-                if spec.name != plan.definition.spec.name {
-                    return Err(TaskChangeError::OtherName);
-                }
-                plan.previous_spec =
-                    Some(std::mem::replace(&mut plan.definition.spec, spec.clone()));
+                task.replace_spec(task_id, spec)?;
                 task.spec_digest = spec_digest;
                 Ok(task_id)
             }
@@ -209,10 +239,10 @@ impl LogState {
             .tasks
             .remove(&task_id)
             .ok_or(CommandError::UnknownTask)?;
-        match (task.has_ended(), task.plan) {
+        match (task.has_ended(), task.is_created()) {
             (false, _) => Err(TaskChangeError::NotEnded.into()),
-            (true, None) => Err(TaskChangeError::NotCreated.into()),
-            (true, Some(_)) => {
+            (true, false) => Err(TaskChangeError::NotCreated.into()),
+            (true, true) => {
                 self.deleted_tasks.push((task_id, task.next_round));
                 Ok(())
             }
@@ -220,8 +250,8 @@ impl LogState {
     }
 
     fn list_names(&self) -> impl Iterator<Item = (TaskId, &str)> {
-        (self.tasks.iter())
-            .filter_map(|(id, task)| Some((*id, task.plan.as_ref()?.definition.spec.name.as_str())))
+        let created = self.tasks.iter().filter(|(_, task)| task.is_created());
+        created.map(|(id, task)| (*id, task.name()))
     }
 }
 
@@ -278,7 +308,7 @@ pub enum TaskChangeError {
     TooManyDeletedTasks,
     #[error("the log has no task with this task_id")]
     UnknownTask,
-    #[error("the spec of the task `{FIRST_TASK_NAME}` is in the trust file; create another task")]
+    #[error("the task `{FIRST_TASK_NAME}` cannot be deleted")]
     NotCreated,
     #[error("a described round still has the spec before the last reshape")]
     ReshapePending,
@@ -288,4 +318,6 @@ pub enum TaskChangeError {
     NotEnded,
     #[error("only a request that creates a task has seed shares")]
     NoCreation,
+    #[error("a reshape cannot change the task's trainer_keys, nor whether it has models")]
+    OtherTrainers,
 }

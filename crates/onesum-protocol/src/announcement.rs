@@ -128,6 +128,7 @@ impl Announcement {
         if descriptor.is_legacy() || task.link_digest() != Some(self.certificate.link_digest) {
             return Err(AnnouncementError::OutdatedLink);
         }
+        (task.for_descriptor(descriptor)).ok_or(AnnouncementError::UnknownSpec)?;
         let round = Round::from_trusted_descriptor(task.clone(), *descriptor);
         let min_count = round.quorum_size();
         if self.round_keys.len() < min_count
@@ -153,6 +154,8 @@ pub enum AnnouncementError {
     Certificate(#[from] CertificateError),
     #[error("the announcement precedes the last link of the known chain")]
     OutdatedLink,
+    #[error("the round's spec is none of the task's known versions")]
+    UnknownSpec,
     #[error("round_keys must have at least {min_count} keys, by strictly ascending replica index")]
     TooFewKeys { min_count: usize },
     #[error(

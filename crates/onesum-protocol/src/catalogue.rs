@@ -14,6 +14,14 @@ pub fn build_entry_path(name_or_id: &str) -> String {
     format!("{CATALOGUE_PATH}/{name_or_id}")
 }
 
+/// The limit on the JSON of a schema.
+pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
+
+/// `GET` returns the JSON of the schema with the `schema_digest` of a spec.
+pub fn build_schema_path(schema_digest: impl std::fmt::Display) -> String {
+    format!("{CATALOGUE_PATH}/schemas/{schema_digest}")
+}
+
 /// Every task that a deployment has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalogue {
@@ -45,17 +53,17 @@ pub struct TaskEntry {
     pub last_round: Option<RoundNumber>,
     /// The settings in force.
     pub round_settings: RoundSettings,
-    /// Each spec, oldest first. The first task has none, since its spec is in the trust file.
+    /// Each spec, oldest first. The first task has none until it is reshaped, since its spec is in the trust file.
     pub versions: Vec<TaskVersion>,
 }
 
 impl TaskEntry {
-    /// Returns the definition with the spec of `round`, unless this is the first task.
+    /// Returns the definition with the spec of `round`, unless the task has no version.
     pub fn find_definition(&self, round: RoundNumber) -> Option<&TaskDefinition> {
         TaskVersion::find_definition(&self.versions, round)
     }
 
-    /// The definition with the latest spec, unless this is the first task.
+    /// The definition with the latest spec, unless the task has no version.
     pub fn latest_definition(&self) -> Option<&TaskDefinition> {
         self.versions.last().map(|version| &version.definition)
     }
@@ -85,7 +93,7 @@ impl TaskPhase {
     }
 }
 
-/// One spec of a created task.
+/// One spec of a task.
 #[derive(
     Clone,
     Debug,

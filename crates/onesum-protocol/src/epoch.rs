@@ -257,6 +257,10 @@ impl EpochChain {
 impl Task {
     /// Returns this task at the end of `chain`. The result may be older than `self`.
     pub fn with_chain(&self, chain: &LinkChain) -> Result<Self, EpochError> {
+        Ok(self.pass_versions_to(self.link_original_task(chain)?))
+    }
+
+    fn link_original_task(&self, chain: &LinkChain) -> Result<Self, EpochError> {
         let (mut task, links) = (self.to_file_task(), chain.links());
         if let Some(definition) = self.definition() {
             return task.with_chain(chain)?.derive_task(definition);
@@ -325,9 +329,10 @@ impl Trust {
         }
         let file_task = self.task.to_file_task();
         let task = legacy::verify_epochs(chain.legacy_epochs(), &file_task, &self.owner_keys)?;
+        let task = (self.task.definition())
+            .map_or(Ok(task.clone()), |definition| task.derive_task(definition))?;
         Ok(Self {
-            task: (self.task.definition())
-                .map_or(Ok(task.clone()), |definition| task.derive_task(definition))?,
+            task: self.task.pass_versions_to(task),
             ..self.clone()
         })
     }
@@ -335,7 +340,8 @@ impl Trust {
     /// Returns the trust of the created task `definition`, under this trust's chain. It has that task's
     /// trainers and no schema.
     ///
-    /// It verifies only rounds that have the definition's spec.
+    /// It verifies only rounds that have the definition's spec. Only the id of version 1 binds the
+    /// trainers, so a device calls [`Self::for_versions`].
     pub fn for_task(&self, definition: &TaskDefinition) -> Result<Self, EpochError> {
         let first_task = match self.task.definition() {
             None => self.task.clone(),
@@ -411,6 +417,10 @@ pub enum EpochError {
     Forked,
     #[error("the chain omits a roster change that is already known")]
     OmitsRosterChange,
+    #[error(
+        "a reshape of the first task cannot weaken the {0} that the trust file pins; create another task"
+    )]
+    WeakerFirstTask(&'static str),
 }
 
 impl EpochError {

@@ -65,11 +65,8 @@ impl Statement for Descriptor {
         self.task_digest == task.digest()
             && match task.version() {
                 Version::V1 | Version::V2 => self.is_legacy(),
-                Version::V3 => {
-                    self.spec_digest == task.spec_digest()
-                        && ReplicaSet::from_count(self.seed_count.into())
-                            .is_ok_and(|replica_set| replica_set <= task.replica_set())
-                }
+                Version::V3 => ReplicaSet::from_count(self.seed_count.into())
+                    .is_ok_and(|replica_set| replica_set <= task.replica_set()),
             }
     }
 }
@@ -85,11 +82,13 @@ pub struct Round {
 }
 
 impl Round {
-    /// Wraps a descriptor that the caller derived itself or took from a verified certificate.
+    /// Wraps a descriptor that the caller derived itself or took from a verified certificate, and whose spec `task` has.
     /// Devices use [`Announcement::verify`](crate::Announcement::verify).
     pub fn from_trusted_descriptor(task: Task, descriptor: Descriptor) -> Self {
         Self {
-            task: task.for_round(descriptor.round).clone(),
+            task: (task.for_descriptor(&descriptor))
+                .unwrap_or_else(|| task.for_round(descriptor.round))
+                .clone(),
             descriptor,
             descriptor_digest: descriptor.digest(),
             model_digest: ModelDigest::NONE,
@@ -159,7 +158,7 @@ impl Round {
         self.upload_size() - self.task.layout().body_size()
     }
 
-    /// The task that the round belongs to: see [`Task::for_round`].
+    /// The task that the round belongs to: see [`Task::for_descriptor`].
     pub fn task(&self) -> &Task {
         &self.task
     }

@@ -91,9 +91,7 @@ impl Task {
 
     /// Whether the task has no [`Arm`], or one that contains the device.
     pub fn is_in_arm(&self, device_id: DeviceId) -> bool {
-        (self.definition())
-            .and_then(|definition| definition.spec.arm.as_ref())
-            .is_none_or(|arm| arm.contains(device_id))
+        (self.spec().and_then(|spec| spec.arm.as_ref())).is_none_or(|arm| arm.contains(device_id))
     }
 }
 

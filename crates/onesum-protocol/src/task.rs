@@ -5,11 +5,13 @@ use std::sync::Arc;
 use onesum_crypto::{Layout, RoundParameters};
 use serde::{Deserialize, Serialize};
 
+use crate::catalogue::TaskVersion;
 use crate::legacy::{self, SignedEpoch};
+use crate::reshape::{Shape, Versions};
 use crate::{
     Boundary, Digest, Epoch, EpochChain, EpochError, EpochKind, Hashable, LinkKind,
     MIN_MEMBER_COUNT, PublicKey, ReplicaSet, Roster, RoundNumber, SignedLink, SignedPolicy,
-    TaskDefinition, TaskError, TaskId, TaskParameters, ValueType, Version, v1,
+    TaskDefinition, TaskError, TaskId, TaskParameters, TaskSpec, ValueType, Version, v1,
 };
 
 /// A task at one epoch, with those before it. Clones share their data. It serializes as the trust file's.
@@ -33,6 +35,12 @@ struct TaskData {
     creation: Option<Arc<Creation>>,
     /// The preceding epoch. Before the trust file's comes the version 1 task, if `first_round` is above 1.
     predecessor: Option<Task>,
+    /// `None` while the task has the trust file's parameters.
+    spec: Option<TaskSpec>,
+    versions: Arc<Versions>,
+    /// This task with its original spec, and then with each of `versions` but the last, which it has itself.
+    /// It is empty without a reshape.
+    earlier_variants: Arc<[Task]>,
 }
 
 /// Where a task that a delegate created comes from.
@@ -68,6 +76,9 @@ impl Task {
             epoch: None,
             chain: Arc::default(),
             creation: None,
+            spec: None,
+            versions: Arc::default(),
+            earlier_variants: Arc::default(),
             parameters,
             layout,
             version,
@@ -114,7 +125,12 @@ impl Task {
         );
         let file_task = self.to_file_task();
         let keys = file_task.parameters();
-        let (parameters, layout, spec_digest) = (definition.spec)
+        let Shape {
+            spec,
+            parameters,
+            layout,
+            digest: spec_digest,
+        } = (definition.spec)
             .validate(keys.voting_keys.clone(), keys.enrolment_key)
             .map_err(|_| EpochError::OtherTask)?;
         let creation_index =
@@ -140,6 +156,9 @@ impl Task {
                 file_task,
             })),
             predecessor: None,
+            spec,
+            versions: Arc::default(),
+            earlier_variants: Arc::default(),
         }));
         for linked in Vec::from_iter(self.iterate_backwards()).into_iter().rev() {
             let links = linked.links();
@@ -164,7 +183,80 @@ impl Task {
         Ok(task)
     }
 
-    /// The definition of a task that a delegate created.
+    /// Returns this task with the last of `versions`. `self` must have its original spec.
+    pub(crate) fn with_versions(&self, versions: Arc<Versions>) -> Self {
+        let mut variants = vec![self.clone()];
+        variants.extend(versions.shapes.iter().map(|shape| self.with_shape(shape)));
+        let latest = variants.pop().unwrap_or_else(|| self.clone());
+        Self(Arc::new(TaskData {
+            versions,
+            earlier_variants: variants.into(),
+            ..TaskData::clone(&latest.0)
+        }))
+    }
+
+    /// Returns `task`, which has the original spec, with the versions of `self`.
+    pub(crate) fn pass_versions_to(&self, task: Self) -> Self {
+        match self.versions() {
+            [] => task,
+            _ => task.with_versions(self.0.versions.clone()),
+        }
+    }
+
+    /// Returns this task with its original spec and no version.
+    pub(crate) fn to_original_task(&self) -> Self {
+        self.0.earlier_variants.first().unwrap_or(self).clone()
+    }
+
+    pub(crate) fn with_shape(&self, shape: &Shape) -> Self {
+        // The rounds of an earlier release had the trust file's parameters.
+        if self.version() != Version::V3 {
+            return self.clone();
+        }
+        Self(Arc::new(TaskData {
+            parameters: TaskParameters {
+                first_round: self.parameters().first_round,
+                ..shape.parameters.clone()
+            },
+            layout: shape.layout,
+            spec_digest: shape.digest,
+            spec: shape.spec.clone(),
+            predecessor: (self.0.predecessor.as_ref()).map(|task| task.with_shape(shape)),
+            ..TaskData::clone(&self.0)
+        }))
+    }
+
+    pub(crate) fn to_shape(&self) -> Shape {
+        Shape {
+            spec: self.0.spec.clone(),
+            parameters: self.parameters().clone(),
+            layout: *self.layout(),
+            digest: self.spec_digest(),
+        }
+    }
+
+    /// Lists this task with each spec, oldest first, and the first round that is said to have it.
+    pub(crate) fn list_variants(&self) -> impl DoubleEndedIterator<Item = (RoundNumber, &Self)> {
+        (0..=self.versions().len()).map(|index| {
+            let version = index.checked_sub(1).map(|index| &self.versions()[index]);
+            (
+                version.map_or(RoundNumber(0), |version| version.first_round),
+                self.0.earlier_variants.get(index).unwrap_or(self),
+            )
+        })
+    }
+
+    /// What [`Trust::for_versions`](crate::Trust::for_versions) was given.
+    pub fn versions(&self) -> &[TaskVersion] {
+        &self.0.versions.listed
+    }
+
+    /// The spec that [`Self::parameters`] come from, unless they are the trust file's.
+    pub fn spec(&self) -> Option<&TaskSpec> {
+        self.0.spec.as_ref()
+    }
+
+    /// The definition with which a task that a delegate created was derived. [`Self::spec`] may be later.
     pub fn definition(&self) -> Option<&TaskDefinition> {
         Some(&self.0.creation.as_ref()?.definition)
     }
@@ -265,10 +357,10 @@ impl Task {
     /// Returns this task with the verified `policy`.
     pub(crate) fn with_policy(&self, policy: Option<&SignedPolicy>) -> Self {
         let chain = self.to_chain().with_policy(policy.cloned());
-        Self(Arc::new(TaskData {
+        self.pass_versions_to(Self(Arc::new(TaskData {
             chain: Arc::new(chain),
-            ..TaskData::clone(&self.0)
-        }))
+            ..TaskData::clone(&self.to_original_task().0)
+        })))
     }
 
     /// The roster of the last link.
@@ -306,7 +398,14 @@ impl Task {
 
     /// Returns the task that `round` belongs to: the latest whose `first_round` is not above it.
     /// Before the trust file's, that is the version 1 task with the same remaining parameters.
+    ///
+    /// Its spec is only what [`Self::versions`] claim. A device takes that from [`Self::for_descriptor`].
     pub fn for_round(&self, round: RoundNumber) -> &Self {
+        let variant = (self.list_variants()).rfind(|(first_round, _)| *first_round <= round);
+        variant.map_or(self, |(_, task)| task).find_epoch(round)
+    }
+
+    pub(crate) fn find_epoch(&self, round: RoundNumber) -> &Self {
         let mut tasks = self.iterate_backwards();
         (tasks.find(|task| task.parameters().first_round <= round || task.0.predecessor.is_none()))
             .unwrap_or(self)
@@ -324,7 +423,7 @@ impl Task {
         }
         Self(Arc::new(TaskData {
             chain: Arc::default(),
-            ..TaskData::clone(&self.root().0)
+            ..TaskData::clone(&self.to_original_task().root().0)
         }))
     }
 

@@ -1,9 +1,9 @@
 //! The tasks that a delegate creates after the genesis, and the limits within which it may do so.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::Layout;
 use serde::{Deserialize, Serialize};
 
+use crate::reshape::Shape;
 use crate::{
     Arm, Digest, Hashable, PublicKey, RoundNumber, TaskError, TaskId, TaskParameters, ValueType,
 };
@@ -45,6 +45,9 @@ pub struct TaskSpec {
     pub max_clients: u32,
     pub selection_ppm: u32,
     pub schema_digest: Option<Digest>,
+    /// The least noise multiplier of that schema, in thousandths. Replicas compare it with the delegate's
+    /// limit, and devices with the schema.
+    pub noise_permille: u32,
     /// The part of the fleet from which each round selects. Without one, that is all of it.
     pub arm: Option<Arm>,
 }
@@ -64,13 +67,14 @@ impl TaskSpec {
             max_clients: parameters.max_clients,
             selection_ppm: parameters.selection_ppm,
             schema_digest: parameters.schema_digest,
+            noise_permille: 0,
             arm: None,
         }
     }
 
     /// Checks every limit of a task, and returns the digest that the spec's descriptors name.
     pub fn compute_digest(&self) -> Result<Digest, TaskError> {
-        Ok(self.validate(Vec::new(), PublicKey([0; 32]))?.2)
+        Ok(self.validate(Vec::new(), PublicKey([0; 32]))?.digest)
     }
 
     /// Returns the task's parameters with the deployment's keys, its layout and the spec's digest.
@@ -78,7 +82,7 @@ impl TaskSpec {
         &self,
         voting_keys: Vec<PublicKey>,
         enrolment_key: PublicKey,
-    ) -> Result<(TaskParameters, Layout, Digest), TaskError> {
+    ) -> Result<Shape, TaskError> {
         check_task_name(&self.name)?;
         self.arm.iter().try_for_each(Arm::validate)?;
         if self.trainer_keys.len() > MAX_TRAINER_KEY_COUNT
@@ -103,7 +107,12 @@ impl TaskSpec {
         let layout = parameters.select_layout()?;
         let contents = (self, layout.list_parameters());
         let digest = Digest::hash_in_context("onesum v3 created task spec", &contents);
-        Ok((parameters, layout, digest))
+        Ok(Shape {
+            spec: Some(self.clone()),
+            parameters,
+            layout,
+            digest,
+        })
     }
 }
 
@@ -113,7 +122,7 @@ impl TaskSpec {
 /// has that id and the digest of `spec`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TaskDefinition {
-    /// The digest of the spec's version 1.
+    /// The digest of the spec's version 1. The first task has its id here.
     pub first_spec_digest: Digest,
     /// The number of tasks that the deployment created before this one.
     pub created_task_count: u64,
@@ -126,6 +135,9 @@ pub struct TaskDefinition {
 impl TaskDefinition {
     /// Computes the task's id, which is the same for every version of its spec.
     pub fn compute_id(&self) -> TaskId {
+        if self.is_first_task() {
+            return TaskId(self.first_spec_digest);
+        }
         TaskId::compute(
             self.first_spec_digest,
             self.created_task_count,
@@ -222,6 +234,8 @@ pub struct Delegate {
     pub max_selection_ppm: u32,
     /// The lowest `min_member_count`.
     pub min_member_count: u32,
+    /// The lowest `noise_permille`.
+    pub min_noise_permille: u32,
 }
 
 impl Delegate {
@@ -235,6 +249,7 @@ impl Delegate {
             max_clients: u32::MAX,
             max_selection_ppm: crate::SELECT_ALL_PPM,
             min_member_count: crate::MIN_MEMBER_COUNT,
+            min_noise_permille: 0,
         }
     }
 
@@ -251,6 +266,10 @@ impl Delegate {
             (
                 "min_member_count",
                 spec.min_member_count >= self.min_member_count,
+            ),
+            (
+                "min_noise_multiplier",
+                spec.schema_digest.map_or(0, |_| spec.noise_permille) >= self.min_noise_permille,
             ),
         ];
         limits

@@ -58,7 +58,8 @@ impl VerifiedOutcome {
                 actual: outcome.round(),
             });
         }
-        let task = task.for_round(expected_round);
+        let task =
+            (task.for_descriptor(&outcome.descriptor)).ok_or(VerificationError::UnknownSpec)?;
         let member_count = outcome.members.count;
         let is_count_permitted = match outcome.verdict {
             Verdict::Published { .. } => task.is_releasable(member_count),
@@ -280,6 +281,8 @@ pub enum VerificationError {
         "the released set that the abort names contradicts its reason or the task's member limits"
     )]
     ImpossibleRelease,
+    #[error("the round's spec is none of the task's known versions")]
+    UnknownSpec,
     #[error("the outcome of round {0} does not follow the previous round's outcome")]
     BrokenChain(RoundNumber),
     #[error("the round was aborted: {0}")]

@@ -90,10 +90,10 @@ struct Certifier<'a> {
 }
 
 impl Quorum {
-    /// The most uploads for one [`Self::certify_batch`]: as many as fit a request, or fewer while the
+    /// The most uploads of `task` for one [`Self::certify_batch`]: as many as fit a request, or fewer while the
     /// replicas are slow.
-    pub fn get_max_batch_size(&self) -> usize {
-        let max_count = onesum_enclave::message::count_max_uploads(&self.0.trust.lock().task);
+    pub fn get_max_batch_size(&self, task: &onesum_protocol::Task) -> usize {
+        let max_count = onesum_enclave::message::count_max_uploads(task);
         max_count.min(self.0.balancer.get_batch_limit())
     }
 

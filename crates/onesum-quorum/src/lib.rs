@@ -51,7 +51,9 @@ pub use link_request::LinkRequest;
 pub use onesum_enclave::message::{
     Exclusion, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,
 };
-pub use onesum_log::{CertifiedState, CommandError, RecoveryBase, TaskChangeError, VerifiedState};
+pub use onesum_log::{
+    CertifiedState, CommandError, RecoveryBase, TaskChangeError, TaskPlan, VerifiedState,
+};
 pub use quorum::Quorum;
 pub use release::ReleasedSums;
 pub use status::ReplicaState;

@@ -19,6 +19,8 @@ pub const RESULTS: &str = "results";
 pub const LOG_STATES: &str = "log-states";
 /// The latest record of each created task. Only the first task has this directory.
 pub const CATALOGUE: &str = "catalogue";
+/// The schema of each spec, under [`CATALOGUE`].
+pub const SCHEMAS: &str = "catalogue/schemas";
 /// Outcome certificates.
 pub const OUTCOMES: &str = "outcomes";
 

@@ -8,14 +8,15 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::catalogue::{TaskEntry, TaskPhase, TaskVersion};
 use onesum_protocol::{
-    Certificate, Document, Outcome, RoundNumber, RoundSettings, TaskDefinition, TaskId, Trust,
+    Certificate, Digest, Document, Outcome, RoundNumber, RoundSettings, TaskDefinition, TaskId,
+    Trust,
 };
-use onesum_quorum::CertifiedState;
+use onesum_quorum::{CertifiedState, TaskPlan};
 use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointStore, ClusterMap, CommitStatus, Ledger, Transaction,
 };
 
-use crate::blobs::{BATCHES, CATALOGUE, CHECKPOINTS, build_outcome_directory};
+use crate::blobs::{BATCHES, CATALOGUE, CHECKPOINTS, SCHEMAS, build_outcome_directory};
 use crate::error::{Result, StateError};
 use crate::ledger::{Head, Versioned, keys, open_later_task, select_settings};
 
@@ -25,7 +26,7 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 /// The records of a deployment.
 pub type TaskRecords = BTreeMap<TaskId, TaskRecord>;
 
-/// One created task.
+/// One created task, or the first task once it has been reshaped.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TaskRecord {
     /// The `recovery_count` and `log_index` of the state that last changed the record. The later record wins.
@@ -60,6 +61,11 @@ impl TaskRecord {
         &self.versions[self.versions.len() - 1].definition
     }
 
+    /// Whether this is the first task's record, of which only `versions` count.
+    pub fn is_first_task(&self) -> bool {
+        self.latest_definition().is_first_task()
+    }
+
     /// The task's name.
     pub fn name(&self) -> &str {
         &self.latest_definition().spec.name
@@ -72,7 +78,7 @@ impl TaskRecord {
 
     /// Returns the task's trust, under the chain of `first_trust`.
     pub fn derive_trust(&self, first_trust: &Trust) -> Result<Trust> {
-        Ok(first_trust.for_task(&self.versions[0].definition)?)
+        Ok(first_trust.for_versions(&self.versions)?)
     }
 
     /// Describes the task to devices, with the settings in force under `map`.
@@ -96,6 +102,14 @@ impl TaskRecord {
             build_task_directory(self.compute_id())
         )
     }
+}
+
+/// Names the directory of a schema, among the first task's blobs.
+pub fn build_schema_directory(schema_digest: Digest) -> String {
+    format!(
+        "{SCHEMAS}/{schema_digest:.32}",
+        schema_digest = schema_digest.to_string()
+    )
 }
 
 fn build_task_directory(task_id: TaskId) -> String {
@@ -126,20 +140,24 @@ pub fn list_changed_records(records: &TaskRecords, certified: &CertifiedState) -
     let state = &certified.state;
     let log_position = (state.recovery_count, state.log_index);
     let live = state.tasks.iter().filter_map(|(task_id, task)| {
-        let (plan, held) = (task.plan.as_ref()?, records.get(task_id));
+        let held = records.get(task_id);
+        let plan = &task
+            .plan
+            .clone()
+            .or_else(|| Some(plan_original_spec(held?)))?;
         let mut versions = held.map(|held| held.versions.clone()).unwrap_or_default();
         if versions.last().map(|last| &last.definition) != Some(&plan.definition) {
             let undescribed = task.next_round.advance_by(task.descriptors.len() as u64);
-            let described = task
-                .descriptors
-                .iter()
-                .filter_map(|one| Some((one.round, task.find_definition(one.round)?)));
+            let described = task.descriptors.iter().filter_map(|one| match task.plan {
+                Some(_) => Some((one.round, task.find_definition(one.round)?)),
+                None => Some((one.round, plan.definition.clone())),
+            });
             for (round, definition) in described.chain([(undescribed, plan.definition.clone())]) {
                 if versions
                     .last()
                     .is_none_or(|last| last.definition != definition)
                 {
-                    let first_round = if versions.is_empty() {
+                    let first_round = if versions.is_empty() && task.is_created() {
                         RoundNumber::FIRST
                     } else {
                         round
@@ -157,7 +175,7 @@ pub fn list_changed_records(records: &TaskRecords, certified: &CertifiedState) -
             versions,
             round_settings: plan.round_settings,
             last_round: task.last_round,
-            has_ended: task.has_ended(),
+            has_ended: task.has_ended() && task.is_created(),
             // Another quorum may have signed the copy that the record has.
             last_outcome: (held.and_then(|held| held.last_outcome.as_ref()))
                 .filter(|held| Some(&held.statement) == last_outcome.map(|last| &last.statement))
@@ -181,6 +199,17 @@ pub fn list_changed_records(records: &TaskRecords, certified: &CertifiedState) -
             ..record
         })
         .collect()
+}
+
+/// A recovery from a state before the first task's reshapes returns that task to the trust file's spec.
+fn plan_original_spec(record: &TaskRecord) -> TaskPlan {
+    let mut definition = record.latest_definition().clone();
+    definition.spec.version = 1;
+    TaskPlan {
+        definition,
+        previous_spec: None,
+        round_settings: record.round_settings,
+    }
 }
 
 /// Reads the ledger's records. It skips one that is damaged, which [`import_records`] then replaces.
@@ -224,7 +253,8 @@ pub async fn store_record(
 
 /// Makes `ledger` and the first task's `blobs` both hold the later of their records of each task, and returns those.
 pub async fn import_records(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<TaskRecords> {
-    let (records, names) = (read_records(ledger).await?, blobs.list(CATALOGUE).await?);
+    let (records, mut names) = (read_records(ledger).await?, blobs.list(CATALOGUE).await?);
+    names.retain(|name| !name.directory.starts_with(SCHEMAS));
     let held = BTreeMap::from_iter(
         records
             .iter()

@@ -80,6 +80,10 @@ pub enum SchemaError {
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum TaskMismatch {
+    #[error(
+        "the schema's noise_multiplier is {actual} thousandths, but the task's spec states at least {expected}"
+    )]
+    Noise { actual: u32, expected: u32 },
     #[error("the task has no schema; expected {0}, so create it with `onesum init --schema FILE`")]
     NoSchema(Digest),
     #[error(

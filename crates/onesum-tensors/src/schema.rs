@@ -342,8 +342,18 @@ impl Schema {
 
     /// Formats [`Trust::schema`](onesum_protocol::Trust::schema), unless that would make the trust file too large.
     pub fn to_trust_entry(&self) -> Option<String> {
-        let text = serde_json::to_string(&self.to_file()).expect(INFALLIBLE);
-        (text.len() <= MAX_TRUST_ENTRY_BYTES).then_some(text)
+        Some(self.to_compact_json()).filter(|text| text.len() <= MAX_TRUST_ENTRY_BYTES)
+    }
+
+    /// Like [`Self::to_json`], without white space.
+    pub fn to_compact_json(&self) -> String {
+        serde_json::to_string(&self.to_file()).expect(INFALLIBLE)
+    }
+
+    /// The noise multiplier in thousandths, rounded down, as a task's spec states it.
+    pub fn compute_noise_permille(&self) -> u32 {
+        // The margin keeps a decimal such as 0.029 from losing a thousandth.
+        (self.parameters.noise_multiplier * 1000.0 + 1e-9) as u32
     }
 
     fn to_file(&self) -> SchemaFile {

@@ -68,6 +68,13 @@ impl Schema {
         if actual < expected {
             return Err(TaskMismatch::MinMemberCount { actual, expected });
         }
+        let (actual, expected) = (
+            self.compute_noise_permille(),
+            task.spec().map_or(0, |spec| spec.noise_permille),
+        );
+        if actual < expected {
+            return Err(TaskMismatch::Noise { actual, expected });
+        }
         let actual = task.parameters().norm_bound;
         match (self.compute_norm_bound(), actual) {
             (Some(expected), _) if actual != Some(expected) => {

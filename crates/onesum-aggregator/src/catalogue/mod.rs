@@ -2,20 +2,30 @@
 
 mod follower;
 mod requests;
+mod schemas;
 
 use std::sync::Arc;
 
-use onesum_state::catalogue::TaskRecords;
+use onesum_protocol::TaskId;
+use onesum_state::catalogue::{TaskRecord, TaskRecords};
 use onesum_storage::Version;
 
 pub(crate) use follower::CatalogueFollower;
 pub(crate) use requests::CatalogueRequests;
+pub(crate) use schemas::Schemas;
 
 /// The ledger's task records, as of one version.
 pub(crate) struct LoadedRecords {
     /// The records include every change up to this `catalogue_version`.
     pub version: Option<Version>,
     pub records: TaskRecords,
+}
+
+impl LoadedRecords {
+    /// Lists every record but the first task's.
+    pub fn list_created(&self) -> impl Iterator<Item = (&TaskId, &TaskRecord)> {
+        (self.records.iter()).filter(|(_, record)| !record.is_first_task())
+    }
 }
 
 /// `None` until the ledger has been read.

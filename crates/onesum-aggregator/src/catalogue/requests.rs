@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase};
-use onesum_protocol::{FIRST_TASK_NAME, TaskDefinition, TaskId, TaskRequest, Trust};
+use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase, TaskVersion};
+use onesum_protocol::{
+    Digest, FIRST_TASK_NAME, RoundNumber, TaskDefinition, TaskId, TaskRequest, Trust,
+};
 use onesum_quorum::{CommandError, Quorum, QuorumError, TaskChangeError};
 use onesum_state::StateError;
 use onesum_state::catalogue::list_changed_records;
 use onesum_state::ledger::{Head, LedgerView};
 
-use super::{LoadedRecords, RecordSender};
+use super::{LoadedRecords, RecordSender, Schemas};
 use crate::error::Result;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -21,6 +24,7 @@ pub(crate) type CapacityCheck = Box<dyn Fn(Trust) -> Result<()> + Send + Sync>;
 /// All parts are the first task's.
 pub(crate) struct CatalogueRequests {
     pub records: RecordSender,
+    pub schemas: Arc<Schemas>,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
     pub lifecycle: Arc<Lifecycle>,
@@ -42,7 +46,7 @@ impl CatalogueRequests {
 
     pub async fn list_tasks(&self) -> RequestResult<Catalogue> {
         let (head, loaded) = self.refresh_records().await?;
-        let mut records = Vec::from_iter(loaded.records.values());
+        let mut records = Vec::from_iter(loaded.list_created().map(|(_, record)| record));
         records.sort_by_key(|record| record.latest_definition().created_task_count);
         let entries = records
             .iter()
@@ -50,7 +54,7 @@ impl CatalogueRequests {
         let state = self.quorum.get_state().ok_or(Unready::Starting)?;
         Ok(Catalogue {
             created_task_count: state.state().created_task_count,
-            tasks: [describe_first_task(&head)]
+            tasks: [describe_first_task(&head, &loaded)]
                 .into_iter()
                 .chain(entries)
                 .collect(),
@@ -73,10 +77,31 @@ impl CatalogueRequests {
         })
     }
 
+    /// Returns the JSON of a schema that some task has had.
+    pub async fn find_schema(&self, digest: Digest) -> RequestResult<Bytes> {
+        let is_cached = (self.view.head().zip(self.records.borrow().clone()))
+            .is_some_and(|(head, loaded)| has_schema(&head, &loaded, digest));
+        let is_known = is_cached || {
+            let (head, loaded) = self.refresh_records().await?;
+            has_schema(&head, &loaded, digest)
+        };
+        let original = (self.view.head()).map(|head| head.trust.select_round_spec(RoundNumber(0)));
+        let json =
+            match original.filter(|trust| trust.task.parameters().schema_digest == Some(digest)) {
+                Some(Trust {
+                    schema: Some(json), ..
+                }) => Some(json.into()),
+                _ if is_known => self.schemas.read_schema(digest).await?,
+                _ => None,
+            };
+        let detail = || format!("the deployment has no schema with the digest {digest}");
+        json.ok_or_else(|| RequestError::new(ErrorCode::NotFound, detail()))
+    }
+
     /// Has the log decide `change`, and returns once the catalogue shows it.
     pub async fn change_task(&self, change: &TaskChange) -> RequestResult<TaskEntry> {
         let request = &change.request;
-        let (head, _) = self.refresh_records().await?;
+        let (head, loaded) = self.refresh_records().await?;
         let trust = head.trust.clone();
         // A stranger's request must cause no call to the replicas that the ledger's policy can avoid.
         let known = self.quorum.get_state().ok_or(Unready::Starting)?;
@@ -100,15 +125,35 @@ impl CatalogueRequests {
         if let TaskRequest::Create { spec, .. } | TaskRequest::Reshape { spec, .. } =
             &request.statement
         {
-            let definition = TaskDefinition {
-                first_spec_digest: spec.compute_digest().unwrap_or_default(),
-                created_task_count: state.state().created_task_count,
-                link_digest: trust.task.link_digest().unwrap_or_default(),
-                spec: spec.clone(),
+            let definition = match spec.name.as_str() {
+                FIRST_TASK_NAME => TaskDefinition::for_first_task(trust.task.id().0, spec.clone()),
+                _ => TaskDefinition {
+                    first_spec_digest: spec.compute_digest().unwrap_or_default(),
+                    created_task_count: state.state().created_task_count,
+                    link_digest: trust.task.link_digest().unwrap_or_default(),
+                    spec: spec.clone(),
+                },
             };
-            let planned = trust.for_task(&definition).map_err(StateError::from)?;
+            let planned = match definition.is_first_task() {
+                true => trust.for_versions(&[TaskVersion {
+                    first_round: head.open_round(),
+                    definition,
+                }]),
+                false => trust.for_task(&definition),
+            };
+            let planned =
+                planned.map_err(|error| RequestError::new(ErrorCode::LimitExceeded, error))?;
+            let task = planned.task.clone();
             (self.check_capacity)(planned)
                 .map_err(|error| RequestError::new(ErrorCode::LimitExceeded, error))?;
+            match (&change.schema, spec.schema_digest) {
+                (Some(json), _) => self.schemas.store_schema(&task, json).await?,
+                (None, Some(digest)) if !has_schema(&head, &loaded, digest) => {
+                    let detail = "the spec has a new schema_digest, but the request has no schema";
+                    return Err(RequestError::new(ErrorCode::BadRequest, detail));
+                }
+                (None, _) => {}
+            }
         }
         let decision = apply_storage_timeout(self.quorum.decide_task_request(request)).await?;
         let task_id = decision.map_err(convert_quorum_error)?;
@@ -118,7 +163,9 @@ impl CatalogueRequests {
     async fn wait_for_entry(&self, task_id: TaskId) -> RequestResult<TaskEntry> {
         let state = self.quorum.get_state().ok_or(Unready::Starting)?;
         let is_first = task_id.0 == state.state().roster.deployment_id;
-        let has_change = |head: &Head| !is_first || head.last_round.is_some();
+        let is_retired =
+            (state.state().tasks.get(&task_id)).is_some_and(|task| task.last_round.is_some());
+        let has_change = |head: &Head| !(is_first && is_retired) || head.last_round.is_some();
         apply_storage_timeout(self.view.wait_for(has_change)).await?;
         let is_recorded = |loaded: &LoadedRecords| {
             let changed = list_changed_records(&loaded.records, state.certified());
@@ -145,21 +192,31 @@ impl CatalogueRequests {
     }
 }
 
-fn describe_first_task(head: &Head) -> TaskEntry {
+/// Whether the trust file's spec or one of the catalogue's has the schema `digest`.
+fn has_schema(head: &Head, loaded: &LoadedRecords, digest: Digest) -> bool {
+    let versions = loaded.records.values().flat_map(|record| &record.versions);
+    let original = head.trust.task.for_round(RoundNumber(0)).parameters();
+    (versions.map(|version| version.definition.spec.schema_digest))
+        .chain([original.schema_digest])
+        .any(|held| held == Some(digest))
+}
+
+fn describe_first_task(head: &Head, loaded: &LoadedRecords) -> TaskEntry {
+    let record = loaded.records.get(&head.trust.task.id());
     TaskEntry {
         name: FIRST_TASK_NAME.into(),
         task_id: head.trust.task.id(),
         state: TaskPhase::new(head.last_round.is_some(), head.has_ended()),
         last_round: head.last_round,
         round_settings: head.settings,
-        versions: Vec::new(),
+        versions: record.map_or_else(Vec::new, |record| record.versions.clone()),
     }
 }
 
 fn find_entry(head: &Head, loaded: &LoadedRecords, name_or_id: &str) -> Option<TaskEntry> {
     let task_id = name_or_id.parse().ok().map(TaskId);
     if name_or_id == FIRST_TASK_NAME || task_id == Some(head.trust.task.id()) {
-        return Some(describe_first_task(head));
+        return Some(describe_first_task(head, loaded));
     }
     let record = onesum_state::catalogue::find_record(&loaded.records, name_or_id)?;
     Some(record.to_entry(&head.map.value))

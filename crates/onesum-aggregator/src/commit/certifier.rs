@@ -24,6 +24,8 @@ use crate::error::{AggregatorError, Result};
 
 pub(super) struct Certifier<'a> {
     pub pacing: &'a Pacing,
+    /// The version whose uploads are largest.
+    pub task: &'a onesum_protocol::Task,
     pub quorum: &'a Quorum,
     pub view: &'a LedgerView,
     pub announcements: &'a Announcements,
@@ -56,7 +58,8 @@ impl Certifier<'_> {
         let (interval, now) = (self.pacing.batching_interval, Instant::now());
         let mut deadline = last_started_at.map_or(now, |time| time + interval);
         self.queue.wait_for_validated(1).await;
-        let full_count = (self.quorum.get_max_batch_size()).min(self.pacing.get_batch_limit());
+        let full_count =
+            (self.quorum.get_max_batch_size(self.task)).min(self.pacing.get_batch_limit());
         while (timeout_at(deadline, self.queue.wait_for_validated(full_count)).await).is_err()
             && self.quorum.count_waiting_batches() > 0
         {

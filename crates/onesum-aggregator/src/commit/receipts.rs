@@ -123,7 +123,7 @@ impl Receipts {
             (Some((index, _)), _) => Extent::new(index + 1, Exclusion::None),
             (_, Some((_, extent))) => extent,
             _ if was_complete => Extent::new(member_count, Exclusion::All),
-            _ if member_count >= self.task.parameters().max_clients => {
+            _ if member_count >= self.task.for_round(log.round()).parameters().max_clients => {
                 Extent::new(member_count, Exclusion::None)
             }
             _ => return Ok(Some(Membership::Undecided)),

@@ -64,7 +64,6 @@ impl SupersededCheckpoint {
 pub(super) struct RunningSum {
     store: CheckpointStore,
     process: ProcessId,
-    sum_size: usize,
     round: RoundNumber,
     committed: Option<WrittenSum>,
     /// The committed sum, decoded, plus the batch that is being saved.
@@ -75,11 +74,10 @@ pub(super) struct RunningSum {
 }
 
 impl RunningSum {
-    pub fn new(store: CheckpointStore, process: ProcessId, sum_size: usize) -> Self {
+    pub fn new(store: CheckpointStore, process: ProcessId) -> Self {
         Self {
             store,
             process,
-            sum_size,
             round: RoundNumber::FIRST,
             committed: None,
             working: None,
@@ -106,7 +104,10 @@ impl RunningSum {
         batches: &mut Vec<CertifiedUploads>,
     ) -> Result<Arc<BlobBuffer>> {
         self.enter_round(round.number());
-        let mut checkpoint = self.take_buffer().map_err(AggregatorError::Staging)?;
+        let sum_size = MaskedSum::get_checkpoint_size(round.task().layout());
+        let mut checkpoint = self
+            .take_buffer(sum_size)
+            .map_err(AggregatorError::Staging)?;
         let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
         let (working, mut adder) = (self.working.take(), std::mem::take(&mut self.adder));
         let (parameters, moved_batches) = (round.to_parameters(), std::mem::take(batches));
@@ -233,14 +234,15 @@ impl RunningSum {
     }
 
     /// Reuses a spare sum, unless a write to a slow store still refers to each of them.
-    fn take_buffer(&mut self) -> std::io::Result<BlobBuffer> {
+    fn take_buffer(&mut self, sum_size: usize) -> std::io::Result<BlobBuffer> {
+        self.spare_sums.retain(|sum| sum.len() == sum_size);
         let spare = self
             .spare_sums
             .extract_if(.., |sum| Arc::strong_count(sum) == 1)
             .next();
         spare
             .and_then(Arc::into_inner)
-            .map_or_else(|| BlobBuffer::new(self.sum_size), Ok)
+            .map_or_else(|| BlobBuffer::new(sum_size), Ok)
     }
 }
 

@@ -4,23 +4,26 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::header::CACHE_CONTROL;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use onesum_protocol::catalogue::{CATALOGUE_PATH, TaskChange, build_entry_path};
+use onesum_protocol::catalogue::{
+    CATALOGUE_PATH, MAX_SCHEMA_BYTES, TaskChange, build_entry_path, build_schema_path,
+};
 
 use super::reply::{NO_STORE, read_request_body, reject_request};
 use crate::catalogue::CatalogueRequests;
 use crate::request_error::RequestResult;
 
 /// Most of a request is its schema.
-const MAX_BODY_BYTES: usize = 1 << 20;
+const MAX_BODY_BYTES: usize = 2 * MAX_SCHEMA_BYTES;
 
 pub(super) fn build_routes(requests: Arc<CatalogueRequests>) -> Router {
     Router::new()
         .route(CATALOGUE_PATH, get(get_catalogue).post(post_change))
         .route(&build_entry_path("{name}"), get(get_entry))
+        .route(&build_schema_path("{digest}"), get(get_schema))
         .with_state(requests)
 }
 
@@ -39,6 +42,26 @@ async fn get_entry(
     Ok((
         [(CACHE_CONTROL, caching)],
         Json(requests.find_task(&name).await?),
+    ))
+}
+
+async fn get_schema(
+    State(requests): State<Arc<CatalogueRequests>>,
+    path: Result<Path<(String, String)>, axum::extract::rejection::PathRejection>,
+) -> RequestResult<impl IntoResponse> {
+    let Path((_, digest)) = path.map_err(reject_request)?;
+    let headers = [
+        (CONTENT_TYPE, "application/json"),
+        (
+            CACHE_CONTROL,
+            "public, max-age=31536000, immutable, no-transform",
+        ),
+    ];
+    Ok((
+        headers,
+        requests
+            .find_schema(digest.parse().map_err(reject_request)?)
+            .await?,
     ))
 }
 

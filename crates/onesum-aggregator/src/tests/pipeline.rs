@@ -91,7 +91,10 @@ impl TestCommitter {
         let (quorum, device_count) = (&self.node.task.quorum, MAX_BATCH_SIZE as u64 / 2);
         let uploads = build_prefixes(&cluster.enclave.fixture, &self.round, 0..device_count);
         quorum.certify_batch(&self.round, &uploads).await.unwrap();
-        assert_eq!(quorum.get_max_batch_size(), MAX_BATCH_SIZE);
+        assert_eq!(
+            quorum.get_max_batch_size(&quorum.get_trust().task),
+            MAX_BATCH_SIZE
+        );
     }
 
     /// Returns the updates that it committed, and its void batches.

@@ -53,11 +53,8 @@ impl TaskTable {
                 .chain(task.descriptors.last())
             {
                 let key = (task_id, descriptor.spec_digest);
-                let derive_task = || {
-                    first_task
-                        .derive_task(&task.find_definition(descriptor.round)?)
-                        .ok()
-                };
+                let derive_task =
+                    || (first_task.apply_definition(&task.find_definition(descriptor.round)?)).ok();
                 if !self.tasks.contains_key(&key) {
                     self.tasks.extend(
                         previous

@@ -529,6 +529,7 @@ pub fn derive_delegate_key(delegate_id: u8) -> SigningKey {
 pub fn build_delegate() -> Delegate {
     let spec = build_spec("a.");
     Delegate {
+        min_noise_permille: 0,
         key: derive_delegate_key(0).public_key(),
         name_prefix: spec.name,
         max_task_count: 3,

@@ -294,7 +294,10 @@ fn a_server_cannot_alter_the_definition_of_a_created_task() {
         |definition| definition.link_digest = Digest([1; 32]),
     ];
     let is_accepted = |definition: &TaskDefinition| {
-        (trust.for_task(definition)).is_ok_and(|trust| certificate.verify(&trust.task).is_ok())
+        let round = certificate.statement.round();
+        (trust.for_task(definition)).is_ok_and(|trust| {
+            onesum_protocol::VerifiedOutcome::new(certificate.clone(), &trust.task, round).is_ok()
+        })
     };
     assert!(is_accepted(&definition));
     for (alteration_index, alter) in alterations.into_iter().enumerate() {

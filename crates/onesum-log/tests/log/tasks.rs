@@ -169,7 +169,7 @@ fn only_a_current_delegate_changes_tasks_and_only_its_own() {
 }
 
 #[test]
-fn the_first_task_has_a_reserved_name_and_is_retired_but_not_reshaped_or_deleted() {
+fn the_first_task_has_a_reserved_name_and_is_reshaped_and_retired_but_not_deleted() {
     let (state, _) = start_with_task();
     let delegate = Delegate::without_limits(build_delegate().key);
     let state = apply_command(&state, &build_custom_delegation(&state, vec![delegate])).unwrap();
@@ -178,9 +178,31 @@ fn the_first_task_has_a_reserved_name_and_is_retired_but_not_reshaped_or_deleted
     assert_refused(
         &state,
         build_reshape(task_id, build_next_spec(2)),
-        NotCreated,
+        OtherName,
     );
-    let state = apply_command(&state, &build_retirement(task_id, 1)).unwrap();
+    let build_first_spec = |version| TaskSpec {
+        name: name.into(),
+        ..build_next_spec(version)
+    };
+    let state = apply_command(&state, &build_reshape(task_id, build_first_spec(2))).unwrap();
+    assert_refused(
+        &state,
+        build_reshape(task_id, build_first_spec(3)),
+        ReshapePending,
+    );
+    let state = abort_rounds(&state, task_id, DESCRIPTOR_LOOKAHEAD);
+    let task = &state.state().tasks[&task_id];
+    let definition = task.find_definition(task.next_round).unwrap();
+    assert_eq!(
+        (definition.compute_id(), definition.spec),
+        (task_id, build_first_spec(2))
+    );
+    let spec = TaskSpec {
+        trainer_keys: vec![build_delegate().key],
+        ..build_first_spec(3)
+    };
+    assert_refused(&state, build_reshape(task_id, spec), OtherTrainers);
+    let state = apply_command(&state, &build_retirement(task_id, 2)).unwrap();
     let state = abort_rounds(&state, task_id, DESCRIPTOR_LOOKAHEAD);
     assert!(state.state().tasks[&task_id].has_ended());
     assert_refused(&state, Command::DeleteTask(task_id), NotCreated);

@@ -16,7 +16,7 @@ impl Input for AnnouncementInput {
     fn check(&self, trust: &Trust) -> Result<(), Step> {
         let verdict = self.announcement.decode::<Announcement>()?.verify(trust);
         verdict.map(drop).map_err(|error| match error {
-            AnnouncementError::Certificate(_) => Step::Certificate,
+            AnnouncementError::Certificate(_) | AnnouncementError::UnknownSpec => Step::Certificate,
             AnnouncementError::OutdatedLink => Step::LastLink,
             AnnouncementError::TooFewKeys { .. } => Step::KeyCount,
             AnnouncementError::IndexWithoutSeeds { .. } => Step::KeyIndex,

@@ -37,7 +37,7 @@ impl From<EpochError> for Step {
                 | ChainError::OmitsRosterChange => Self::EpochSuccessor,
             },
             EpochError::InvalidPolicy(_) => Self::Policy,
-            EpochError::OtherTask => Self::ChainTask,
+            EpochError::OtherTask | EpochError::WeakerFirstTask(_) => Self::ChainTask,
             EpochError::TooLong(_) => Self::EpochCount,
             EpochError::BrokenLink(_) => Self::EpochLink,
             EpochError::Unauthorized(_) => Self::EpochSignature,

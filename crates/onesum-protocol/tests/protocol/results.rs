@@ -128,7 +128,7 @@ impl From<VerificationError> for Step {
         use VerificationError::*;
         match error {
             Decode(_) => Self::Decode,
-            Certificate(_) => Self::Certificate,
+            Certificate(_) | UnknownSpec => Self::Certificate,
             WrongRound { .. } => Self::Round,
             MemberCountOutOfRange(_) => Self::MemberCount,
             BrokenChain(_) => Self::Chain,

@@ -214,7 +214,11 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
         let links = enclave.to_links().into_iter();
         let quorum = connect_links(&enclave, links.map(|link| delay_link(link, compute_delay)));
         for expected_size in expected_sizes {
-            assert_eq!(quorum.get_max_batch_size(), expected_size, "{upload_ms} ms");
+            assert_eq!(
+                quorum.get_max_batch_size(&quorum.get_trust().task),
+                expected_size,
+                "{upload_ms} ms"
+            );
             quorum
                 .certify_batch(&round, &uploads[..expected_size])
                 .await

@@ -143,6 +143,7 @@ impl Head {
             None => None,
         };
         let last_round = find(keys::LAST_ROUND).map(Versioned::<LastRound>::decode);
+        let open_task = task.for_round(schedule.value.open_round);
         let mut head = Self {
             settings: select_settings(&map.value, task.id(), first_settings),
             last_round: last_round.transpose()?.map(|record| record.value.0),
@@ -171,7 +172,7 @@ impl Head {
             unconfirmed_start: find(keys::UNCONFIRMED_START)
                 .map(Versioned::decode)
                 .transpose()?,
-            upload_size: task.compute_upload_size(task.replica_set().replica_count()),
+            upload_size: open_task.compute_upload_size(task.replica_set().replica_count()),
             read_at,
         };
         let retained_rounds = head.settings.retained_rounds;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_protocol::Task;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_storage::{CommitStatus, LedgerError, Version};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ const WATCH_DELAY: Duration = Duration::from_millis(100);
 
 /// A [`LedgerFollower`](super::LedgerFollower) must run to keep it up to date.
 pub struct LedgerView {
-    max_clients: u32,
+    task: Task,
     head: watch::Sender<Option<Arc<Head>>>,
     /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
     /// by every change.
@@ -41,10 +42,10 @@ pub struct LedgerView {
 }
 
 impl LedgerView {
-    /// Returns a view without a head. Each round's log admits up to `max_clients` members.
-    pub fn new(max_clients: u32) -> Self {
+    /// Returns a view without a head. Each round's log admits up to its `max_clients` in `task`.
+    pub fn new(task: Task) -> Self {
         Self {
-            max_clients,
+            task,
             head: Default::default(),
             pending_round: watch::Sender::new(RoundNumber::FIRST),
             logs: Default::default(),
@@ -218,7 +219,12 @@ impl LedgerView {
     }
 
     pub(crate) fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {
-        let create_log = || Arc::new(RoundLog::new(round, self.max_clients));
+        let create_log = || {
+            Arc::new(RoundLog::new(
+                round,
+                self.task.for_round(round).parameters().max_clients,
+            ))
+        };
         Arc::clone(self.logs.lock().entry(round).or_insert_with(create_log))
     }
 

@@ -40,6 +40,9 @@ pub struct AdditionArguments {
     /// Lowest min_member_count of a task [default: 1000]
     #[arg(long, value_name = "N")]
     min_member_count: Option<u32>,
+    /// Lowest noise multiplier of a task's schema [default: none]
+    #[arg(long, value_name = "X", value_parser = parse_permille)]
+    min_noise_multiplier: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -72,10 +75,20 @@ pub fn add_delegate(arguments: &AdditionArguments) -> anyhow::Result<()> {
         max_clients: arguments.max_clients.unwrap_or(defaults.max_clients),
         max_selection_ppm,
         min_member_count: (arguments.min_member_count).unwrap_or(defaults.min_member_count),
+        min_noise_permille: arguments.min_noise_multiplier.unwrap_or_default(),
     };
     (arguments.roster)
         .run_change(async |deployment, options| deployment.set_delegate(delegate, options).await)?;
     print_line(format_args!("{key} is a delegate"))
+}
+
+fn parse_permille(text: &str) -> Result<u32, &'static str> {
+    let value = text
+        .parse()
+        .ok()
+        .filter(|value| (0.0..=1000.0).contains(value));
+    (value.map(|value: f64| (value * 1000.0).round() as u32))
+        .ok_or("expected a number from 0 to 1000")
 }
 
 pub fn remove_delegate(arguments: &RemovalArguments) -> anyhow::Result<()> {
@@ -97,6 +110,7 @@ pub fn list_delegates(client: &Client, is_json: bool) -> anyhow::Result<()> {
             "max_clients": to_limit(delegate.max_clients),
             "max_selection_rate": f64::from(delegate.max_selection_ppm) / f64::from(SELECT_ALL_PPM),
             "min_member_count": delegate.min_member_count,
+            "min_noise_multiplier": f64::from(delegate.min_noise_permille) / 1000.0,
         })
     };
     let delegates = Vec::from_iter(trust.draft_policy().delegates.iter().map(describe_delegate));
@@ -108,6 +122,7 @@ pub fn list_delegates(client: &Client, is_json: bool) -> anyhow::Result<()> {
         "max_clients",
         "max_selection_rate",
         "min_member_count",
+        "min_noise_multiplier",
     ];
     match is_json {
         true => print_line(Value::from(delegates)),

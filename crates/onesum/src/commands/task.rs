@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use onesum_client::{Client, TaskOptions, read_key_file, read_trust_file};
 use onesum_cluster::{layout, list_aggregator_urls};
 use onesum_protocol::catalogue::TaskEntry;
-use onesum_protocol::{PublicKey, SigningKey, Task, TaskSpec};
+use onesum_protocol::{PublicKey, SigningKey};
 use serde_json::{Value, json};
 use url::Url;
 
@@ -205,14 +205,9 @@ pub(super) fn print_table(columns: &[&str], rows: &[Value]) -> anyhow::Result<()
 fn describe_task(trust: &onesum_protocol::Trust, entry: &TaskEntry) -> anyhow::Result<Value> {
     let seed_count = trust.task.replica_set().replica_count();
     let file_trust = trust.with_epochs(&Default::default())?;
-    let trust = match entry.latest_definition() {
-        Some(definition) => file_trust.for_task(definition)?,
-        None => file_trust,
-    };
-    let task: &Task = &trust.task;
-    let spec = (entry.latest_definition()).map_or_else(
-        || TaskSpec::from_parameters(&entry.name, task.parameters()),
-        |one| one.spec.clone(),
+    let (task, spec) = (
+        &file_trust.for_versions(&entry.versions)?.task,
+        file_trust.describe_latest_spec(entry),
     );
     Ok(json!({
         "name": entry.name,

@@ -27,6 +27,7 @@ mod phones;
 mod reboots;
 mod recoveries;
 mod replacement;
+mod reshapes;
 mod restores;
 mod rollout;
 mod rosters;

@@ -58,6 +58,8 @@ impl Volume for S3Volume {
         if condition.check_label(found, label)? {
             let first_object = self.bucket.list(None).try_next().await;
             if let Some(object) = first_object.map_err(BackendError::from_cause)? {
+                // Another writer may have labelled the volume since the first read.
+                condition.check_label(self.read_label().await?, label)?;
                 return Err(BackendError::NotEmpty(object.location.to_string()));
             }
         }
