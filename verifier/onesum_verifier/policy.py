@@ -51,7 +51,9 @@ def read_policy(reader: Reader) -> SignedPolicy:
     start, link_digest = reader.offset, reader.read_bytes(32)
     reader.read_integer(8)  # version
     receipt_keys = reader.read_list(read_receipt_key)
-    reader.read_list(lambda: reader.read_bytes(32))  # revoked_certificates
+    reader.read_list(lambda: reader.read_bytes(20))  # revoked_certificates
+    if reader.read_tag("tls_authority", 2) == 1:
+        reader.read_bytes(reader.read_integer(4))
     reader.read_list(read_delegate)
     size, digest = reader.offset - start, reader.hash_since(start, "onesum v3 policy")
     return SignedPolicy(link_digest, receipt_keys, size, digest, read_votes(reader))

@@ -145,7 +145,12 @@ impl Participant {
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,
             upload_bytes: task.compute_upload_size(task.replica_set().replica_count()) as u64,
-            tls_authority: self.trust.tls_authority.clone(),
+            tls_authority: (self
+                .load_trust()
+                .as_ref()
+                .unwrap_or(&self.trust)
+                .current_tls_authority())
+            .map(str::to_owned),
             min_member_count: parameters.min_member_count,
             norm_bound: parameters.norm_bound,
             download_hosts: (self.download_urls.iter().filter_map(Url::host_str))

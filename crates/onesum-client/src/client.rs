@@ -78,6 +78,7 @@ impl Client {
         download_transport: Arc<dyn Transport>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
+        let transports = [Arc::clone(&transport), Arc::clone(&download_transport)];
         let create = |urls, transport| {
             let aggregators = Aggregators::new(urls, transport, options.clone())?;
             Ok::<_, ClientError>(aggregators.with_base_path(&trust.build_base_path()?))
@@ -88,7 +89,7 @@ impl Client {
                 .then(|| create(options.download_urls.clone(), download_transport))
                 .transpose()?,
             have_caches_failed: Arc::default(),
-            latest_trust: LatestTrust::new(Arc::clone(&trust)),
+            latest_trust: LatestTrust::new(Arc::clone(&trust), transports.into()),
             trust,
             device: None,
             sample_key: SampleKey::generate(),

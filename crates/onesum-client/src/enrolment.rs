@@ -56,7 +56,7 @@ pub async fn enroll_device(
     use onesum_runtime::run_blocking;
 
     // An app's backend may forward the request, and has a public certificate.
-    let transport = crate::HttpTransport::for_downloads(trust.tls_authority.as_deref(), &urls)?;
+    let transport = crate::HttpTransport::for_downloads(trust.current_tls_authority(), &urls)?;
     let servers = crate::Aggregators::new(urls, std::sync::Arc::new(transport), options)?;
     let (trust, path, key_path) = (trust.clone(), path.to_owned(), path.to_owned());
     let exchange = run_blocking(move || EnrolmentExchange::prepare(&key_path, &trust, token));

@@ -159,12 +159,10 @@ impl Cluster {
     /// launcher has started that.
     pub fn get_pid(&self, name: &str) -> Option<u32> {
         let pid = self.get_child_pid(name).filter(|_| self.is_running(name))?;
+        let path = self.get_pid_path(name);
         match self.find_node(name).ok()?.role {
-            Role::Enclave => fs::read_to_string(self.get_pid_path(name))
-                .ok()?
-                .trim()
-                .parse()
-                .ok(),
+            Role::Etcd if !path.with_file_name("").exists() => Some(pid),
+            Role::Enclave | Role::Etcd => fs::read_to_string(path).ok()?.trim().parse().ok(),
             _ => Some(pid),
         }
     }
@@ -253,7 +251,7 @@ impl Cluster {
     pub fn kill(&mut self, name: &str) -> Result<Option<ExitStatus>, ClusterError> {
         self.find_node(name)?;
         let status = self.processes.remove(name).and_then(NodeProcess::kill);
-        // Only an enclave has this file.
+        // Only an enclave or an etcd member has this file.
         let _ = fs::remove_file(self.get_pid_path(name));
         Ok(status)
     }
@@ -366,7 +364,15 @@ impl Cluster {
     }
 
     fn get_pid_path(&self, name: &str) -> PathBuf {
-        self.directory.join(name).join(layout::ENCLAVE_PID_FILE)
+        let is_etcd = self
+            .find_node(name)
+            .is_ok_and(|node| node.role == Role::Etcd);
+        let file_name = if is_etcd {
+            layout::ETCD_PID_FILE
+        } else {
+            layout::ENCLAVE_PID_FILE
+        };
+        self.directory.join(name).join(file_name)
     }
 
     fn find_node(&self, name: &str) -> Result<&Node, ClusterError> {

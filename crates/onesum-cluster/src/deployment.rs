@@ -17,6 +17,7 @@ use crate::owners::read_request;
 use crate::shared_settings::copy_shared_settings;
 use crate::spec::DeploymentSpec;
 use crate::storage_plan::build_store_address;
+use crate::tls_rotation::read_tls_authority;
 use crate::topology::Placement;
 use crate::{Backend, ClusterError, Host, Node, Role, files, layout, manifest};
 
@@ -36,15 +37,11 @@ impl Deployment {
         let authority_directory = find_authority_directory(directory)?;
         let _lock = files::try_lock(&authority_directory.join(layout::LOCK_FILE))?
             .ok_or_else(|| ClusterError::ConcurrentChange(directory.to_owned()))?;
-        let certificate = files::read_text(&authority_directory.join(layout::TLS_AUTHORITY_FILE))?;
-        let private_key = Zeroizing::new(files::read_text(
-            &authority_directory.join(layout::TLS_AUTHORITY_KEY_FILE),
-        )?);
         Ok(Self {
             directory: directory.to_owned(),
             spec: files::read_toml(&authority_directory.join(layout::DEPLOYMENT_FILE))?,
             trust: files::read_trust(directory)?,
-            tls_authority: Authority::from_pem(&certificate, &private_key)?,
+            tls_authority: read_tls_authority(&authority_directory)?,
             authority_directory,
             _lock,
         })
@@ -95,7 +92,10 @@ impl Deployment {
     /// later secret, and its port is free for another node. Returns the name of its separate host.
     ///
     /// On one host, a supervisor of the directory drains the aggregator.
-    pub fn remove_aggregator(&mut self, name: &str) -> Result<Option<String>, ClusterError> {
+    pub(crate) fn remove_aggregator_files(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<String>, ClusterError> {
         self.require_current_release()?;
         let mut spec = self.spec.clone();
         let placement = spec.topology.remove_aggregator(name)?;
@@ -110,6 +110,7 @@ impl Deployment {
                 "the first start of {name} formats the storage; remove it afterwards"
             )));
         }
+        self.open_certificate_records().revoke_node(&placement)?;
         let host = &placement.host;
         let host_directory = host.resolve_directory(&self.directory);
         if (spec.topology.nodes.iter()).any(|node| node.host.directory == host.directory) {

@@ -68,6 +68,12 @@ pub enum ClusterError {
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error(
+        "these nodes still have a certificate from the old authority: {0}; copy their new files to their hosts"
+    )]
+    OldCertificates(String),
+    #[error("no replica answers")]
+    NoReplicaAnswers,
+    #[error(
         "{0} takes uploads, so the task is not halted. A recovery aborts every round without an outcome; if the deployment was rolled back, pass --force"
     )]
     NotHalted(String),

@@ -1,14 +1,10 @@
 //! The program and the config file of an etcd member, for etcd 3.4 and later.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::{IntoRawFd, RawFd};
 use std::path::PathBuf;
 
 use onesum_protocol::Digest;
 use onesum_transport::ServerTls;
 use onesum_transport::pki::PEER_COMMON_NAME;
-use rustix::fs::{MemfdFlags, memfd_create};
 use url::Url;
 
 use crate::{ClusterError, Node, files, layout};
@@ -24,23 +20,6 @@ const SNAPSHOT_ENTRY_COUNT: u32 = 250;
 pub fn find_etcd_program() -> Result<PathBuf, ClusterError> {
     let path = which::which("etcd").map_err(|_| ClusterError::EtcdNotFound)?;
     std::path::absolute(&path).map_err(files::map_io_error("resolve", &path))
-}
-
-/// Returns the path of the config file at `config_path` with the revocation list of the working directory, if
-/// it has one. That file is in memory and is inherited, since etcd takes no flag beside a config file.
-pub fn add_revocation_list(config_path: PathBuf) -> Result<PathBuf, ClusterError> {
-    let list_path = layout::REVOCATION_LIST_FILE;
-    if !std::fs::exists(list_path).map_err(files::map_io_error("read", list_path.as_ref()))? {
-        return Ok(config_path);
-    }
-    let text = files::read_text(&config_path)?;
-    let write_file = || -> io::Result<RawFd> {
-        let mut file = File::from(memfd_create(layout::ETCD_CONFIG_FILE, MemfdFlags::empty())?);
-        write!(file, "{text}\nClientTLSInfo:\n  CRLFile: {list_path}\n")?;
-        Ok(file.into_raw_fd())
-    };
-    let descriptor = write_file().map_err(files::map_io_error("copy", &config_path))?;
-    Ok(format!("/proc/self/fd/{descriptor}").into())
 }
 
 pub(crate) struct EtcdMember<'a> {

@@ -79,24 +79,6 @@ pub(crate) fn write_file(
         .map_err(map_io_error("write", path))
 }
 
-/// Returns the path of the authority's copy of the client certificate of the aggregator `name`.
-pub(crate) fn locate_client_certificate(directory: &Path, name: &str) -> PathBuf {
-    let authority_directory = directory.join(crate::layout::AUTHORITY_DIRECTORY);
-    (authority_directory.join(crate::layout::CLIENT_CERTIFICATES_DIRECTORY))
-        .join(format!("{name}.pem"))
-}
-
-/// Keeps that copy, by which the owners can revoke the certificate after its host is lost.
-pub(crate) fn store_client_certificate(
-    directory: &Path,
-    name: &str,
-    pem: &str,
-) -> Result<(), ClusterError> {
-    let path = locate_client_certificate(directory, name);
-    create_private_directory(&path.with_file_name(""))?;
-    replace_files(&[path], pem.as_bytes(), Mode::Public)
-}
-
 /// Durably replaces each of `paths` in turn. A crash leaves a file's old contents or the new.
 ///
 /// The directories of separate hosts were deleted after `init`, so each is created again.

@@ -304,7 +304,7 @@ impl NewDeployment {
         write_secret(layout::RECEIPT_KEY_FILE, &self.receipt_key.to_file_bytes())?;
         write_secret(
             layout::TLS_AUTHORITY_KEY_FILE,
-            self.tls_authority.private_key_pem().as_bytes(),
+            self.tls_authority.to_pem().as_bytes(),
         )?;
         files::write_file(
             &authority.join(layout::TLS_AUTHORITY_FILE),

@@ -66,22 +66,22 @@ pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
 pub const ADDRESSES_FILE: &str = "addresses.toml";
 /// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
-/// In the authority's directory: a copy of each aggregator's client certificate, by the aggregator's name.
-pub const CLIENT_CERTIFICATES_DIRECTORY: &str = "certificates";
-/// In the authority's directory: every certificate that `onesum revoke-node` has revoked.
-pub const REVOKED_CERTIFICATES_FILE: &str = "revoked.pem";
-/// In an etcd member's directory: the revocation list of those certificates, once there are any.
-pub const REVOCATION_LIST_FILE: &str = "revoked.crl";
-/// In a store's directory: the directory of the next two files.
+/// In the authority's directory: the serial numbers of each node's certificates, and of the revoked ones.
+pub const CERTIFICATES_DIRECTORY: &str = "certificates";
+/// In a store's or an etcd member's directory: the directory of the next two files.
 pub const POLICY_DIRECTORY: &str = "policy";
-/// The keys from which a store verifies a policy.
+/// The keys from which the node verifies a policy.
 pub const TRUST_ANCHOR_FILE: &str = "policy/anchor.bin";
-/// The certificates that a store refuses.
+/// The certificates that the node refuses.
 pub const REVOCATIONS_FILE: &str = "policy/revocations.bin";
-/// In the authority's and each node's directory: the certificate of the TLS authority.
+/// In the authority's and each node's directory: the certificate of the TLS authority, and during
+/// a rotation that of the next one after it.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
+pub(crate) const STAGED_TLS_AUTHORITY_FILE: &str = "tls-authority.staged.key";
+pub(crate) const EARLIER_TLS_AUTHORITIES_DIRECTORY: &str = "earlier-tls-authorities";
+pub(crate) const ETCD_PID_FILE: &str = "policy/etcd.pid";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const NEW_REPLICAS_FILE: &str = "new-replicas.toml";

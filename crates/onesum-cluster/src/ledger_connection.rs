@@ -110,6 +110,7 @@ impl Deployment {
                 authority: authority_directory.join(layout::TLS_AUTHORITY_FILE),
                 certificate: key_path.clone(),
                 private_key: key_path,
+                revoked: Default::default(),
             },
             ledger: self.spec.configure_ledger()?,
             zone: None,

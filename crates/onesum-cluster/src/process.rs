@@ -6,7 +6,8 @@
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::{Mutex, PoisonError, mpsc};
-use std::{io, mem, thread};
+use std::time::{Duration, Instant};
+use std::{fs, io, mem, thread};
 
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process, kill_process_group,
@@ -68,8 +69,14 @@ impl NodeProcess {
 
     fn kill_and_reap(&mut self) -> Option<ExitStatus> {
         if !self.is_reaped {
+            let pid = self.get_pid();
+            let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
             self.signal_group(Signal::KILL);
             self.is_reaped = true;
+            children
+                .unwrap_or_default()
+                .split_whitespace()
+                .for_each(wait_for_exit);
         }
         self.child.wait().ok()
     }
@@ -78,6 +85,19 @@ impl NodeProcess {
 impl Drop for NodeProcess {
     fn drop(&mut self) {
         self.kill_and_reap();
+    }
+}
+
+/// Waits briefly until the killed process `pid`, which is not a child, has released its ports and files.
+fn wait_for_exit(pid: &str) {
+    const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+    let is_running =
+        |status: String| !status.contains("(zombie)") || !status.contains("Threads:\t1\n");
+    let start_time = Instant::now();
+    while fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(is_running)
+        && start_time.elapsed() < EXIT_TIMEOUT
+    {
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -103,7 +123,7 @@ pub(crate) fn set_credentials(command: &mut Command, user: u32, group: u32, extr
     unsafe_code,
     reason = "only the child can request its parent-death signal"
 )]
-fn bind_lifetime_to_parent(command: &mut Command) {
+pub(crate) fn bind_lifetime_to_parent(command: &mut Command) {
     let parent = getpid();
     let request_death_signal = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -1,4 +1,4 @@
-//! Enforces the revoked certificates of a policy at a launcher or a store.
+//! Enforces the revoked certificates of a policy at a launcher, a store or an etcd member.
 //!
 //! A server takes a policy from any client, as soon as two owners have signed it. It does not wait for the log,
 //! whose decisions the revoked aggregator could delay. No later policy or chain undoes a revocation.
@@ -16,9 +16,10 @@ use axum::routing::post;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_fs::{ignore_not_found, replace_file};
 use onesum_protocol::{
-    DecodeError, Digest, Document, EpochChain, EpochError, LinkChain, TrustAnchor,
+    DecodeError, Document, EpochChain, EpochError, LinkChain, Policy, TrustAnchor,
 };
 use onesum_transport::RevokedCertificates;
+use onesum_transport::pki::SerialNumber;
 use parking_lot::Mutex;
 
 /// The path to which a client posts a chain document with a policy.
@@ -35,12 +36,12 @@ pub struct PolicyGuard {
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct GuardRecord {
     chain: EpochChain,
-    revoked_digests: BTreeSet<Digest>,
+    serial_numbers: BTreeSet<SerialNumber>,
 }
 
 impl Document for GuardRecord {
     const NAME: &'static str = "revocation record";
-    const MAGIC: [u8; 4] = *b"1SPG";
+    const MAGIC: [u8; 4] = *b"2SPG";
 }
 
 impl PolicyGuard {
@@ -56,7 +57,7 @@ impl PolicyGuard {
             .transpose()
             .map_err(io::Error::other)?
             .unwrap_or_default();
-        revoked.add_digests(record.revoked_digests.iter().map(|digest| digest.0));
+        revoked.add_serial_numbers(record.serial_numbers.iter().copied());
         Ok(Self {
             anchor,
             path,
@@ -72,8 +73,13 @@ impl PolicyGuard {
             .with_state(Arc::new(self))
     }
 
+    /// Returns the latest policy that was stored.
+    pub fn get_policy(&self) -> Option<Policy> {
+        (self.record.lock().chain.policy()).map(|signed| signed.policy.clone())
+    }
+
     /// Verifies the chain `document`, enforces its policy's revocations, and then stores them.
-    fn apply_chain(&self, document: &[u8]) -> Result<(), GuardError> {
+    pub fn apply_chain(&self, document: &[u8]) -> Result<(), GuardError> {
         let (offered, mut record) = (EpochChain::from_bytes(document)?, self.record.lock());
         if offered == record.chain {
             return Ok(());
@@ -84,30 +90,31 @@ impl PolicyGuard {
             .with_policy(offered.policy()))
         .map_err(EpochError::from)?;
         record.chain.check_successor(&offered)?;
-        let mut next = GuardRecord {
-            chain: offered.keep_later_policy(&record.chain),
-            ..record.clone()
-        };
-        if let Some(signed) = next.chain.policy() {
-            next.revoked_digests
+        let mut next = record.clone();
+        // A command that failed may have delivered another policy with the same version.
+        if let Some(signed) = offered
+            .policy()
+            .filter(|_| offered.rank() >= record.chain.rank())
+        {
+            next.serial_numbers
                 .extend(&signed.policy.revoked_certificates);
         }
+        next.chain = offered.keep_later_policy(&record.chain);
         self.revoked
-            .add_digests(next.revoked_digests.iter().map(|digest| digest.0));
+            .add_serial_numbers(next.serial_numbers.iter().copied());
         if next != *record {
             replace_file(&self.path, &next.to_bytes())?;
-            tracing::info!(
-                revoked_count = next.revoked_digests.len(),
-                "stored a policy"
-            );
+            tracing::info!(revoked_count = next.serial_numbers.len(), "stored a policy");
             *record = next;
         }
         Ok(())
     }
 }
 
+/// Why a chain was not stored.
 #[derive(Debug, thiserror::Error)]
-enum GuardError {
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum GuardError {
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
@@ -135,7 +142,7 @@ mod tests {
     use super::*;
 
     fn revoke_certificate(fixture: &Fixture, byte: u8) -> Fixture {
-        fixture.set_policy(|policy| policy.revoked_certificates = vec![Digest([byte; 32])])
+        fixture.set_policy(|policy| policy.revoked_certificates = vec![[byte; 20]])
     }
 
     #[test]
@@ -158,13 +165,14 @@ mod tests {
         let offer = |fixture: &Fixture| apply(fixture.trust.task.to_chain());
 
         let mut forged = fixture.sign_policy(|_| ());
-        forged.policy.revoked_certificates.push(Digest([9; 32]));
+        forged.policy.revoked_certificates.push([9; 20]);
         assert!(!apply(
             fixture.trust.task.to_chain().with_policy(Some(forged))
         ));
         assert!(!offer(&revoke_certificate(&Fixture::new(2), 9)));
         let current = revoke_certificate(&replace_owners(&fixture), 1);
         assert!(offer(&current));
+        assert!(offer(&revoke_certificate(&replace_owners(&fixture), 3)));
         let by_old_owners =
             revoke_certificate(&fixture.set_policy(|policy| policy.version = 50), 9);
         assert!(!offer(&by_old_owners) && offer(&replace_owners(&by_old_owners)));
@@ -175,8 +183,8 @@ mod tests {
 
         for guard in [&guard, &open_guard()] {
             assert_eq!(
-                [1, 2, 9].map(|byte| guard.revoked.contains_digest(&[byte; 32])),
-                [true, true, false]
+                [1, 2, 3, 9].map(|byte| guard.revoked.list_serial_numbers().contains(&[byte; 20])),
+                [true, true, true, false]
             );
         }
     }

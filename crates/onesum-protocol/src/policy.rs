@@ -1,4 +1,4 @@
-//! What two owners can change without a link: receipt keys, revoked nodes and delegates.
+//! What two owners can change without a link: receipt keys, TLS certificates and delegates.
 
 use std::collections::BTreeMap;
 
@@ -22,8 +22,10 @@ pub struct Policy {
     pub version: u64,
     /// They replace the trust file's `receipt_keys`.
     pub receipt_keys: Vec<ReceiptKey>,
-    /// The BLAKE3 digests of the TLS certificates that no replica or store accepts from a client.
-    pub revoked_certificates: Vec<Digest>,
+    /// The serial numbers of the TLS certificates and authorities that no node or device accepts.
+    pub revoked_certificates: Vec<[u8; 20]>,
+    /// The PEM certificates that replace the trust file's `tls_authority`, once that has been rotated.
+    pub tls_authority: Option<String>,
     /// Who may create tasks, and within which limits.
     pub delegates: Vec<Delegate>,
 }
@@ -110,6 +112,14 @@ impl Trust {
         self.policy().map_or(0, |policy| policy.version)
     }
 
+    /// The private TLS authorities in force. A device without one in its trust file uses the platform's roots.
+    pub fn current_tls_authority(&self) -> Option<&str> {
+        let rotated = self
+            .policy()
+            .and_then(|policy| policy.tls_authority.as_deref());
+        (self.tls_authority.as_deref()).map(|first| rotated.unwrap_or(first))
+    }
+
     /// Returns the next version of the policy under the last link, without a change. The first version has
     /// the trust file's receipt keys and the delegate of the genesis.
     pub fn draft_policy(&self) -> Policy {
@@ -131,6 +141,7 @@ impl Trust {
                     .map(ReceiptKey::from)
                     .collect(),
                 revoked_certificates: Vec::new(),
+                tls_authority: None,
                 delegates: match self.task.links().first().map(|one| &one.link.proposal.kind) {
                     Some(crate::LinkKind::Genesis(genesis)) => {
                         Vec::from_iter(genesis.delegate_key.map(Delegate::without_limits))

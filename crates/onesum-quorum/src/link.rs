@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use onesum_enclave::message::{CALL_PATH, MAX_REPLY_BYTES, PEAK_MEMORY_HEADER};
-use onesum_transport::{ClientTls, build_client, format_error_chain};
+use onesum_transport::{ClientTls, NodeClient, format_error_chain};
 use url::Url;
 
 use crate::QuorumError;
@@ -34,7 +34,7 @@ pub struct LinkError(pub String);
 
 /// The link to a launcher.
 pub struct HttpLink {
-    client: reqwest::Client,
+    client: NodeClient,
     call_url: Url,
 }
 
@@ -44,13 +44,13 @@ impl HttpLink {
         urls: &[Url],
         tls: &ClientTls,
     ) -> Result<Vec<Arc<dyn ReplicaLink>>, QuorumError> {
-        let client = build_client(Some(tls))?;
+        let client = NodeClient::new(Some(tls))?;
         let connect_replica = |url| Ok(Arc::new(Self::new(client.clone(), url)?) as _);
         urls.iter().map(connect_replica).collect()
     }
 
     /// Addresses the launcher at the host and port of `url`. It does no I/O.
-    pub fn new(client: reqwest::Client, url: &Url) -> Result<Self, QuorumError> {
+    pub fn new(client: NodeClient, url: &Url) -> Result<Self, QuorumError> {
         match url.join(CALL_PATH) {
             Ok(call_url) if url.scheme() == "https" => Ok(Self { client, call_url }),
             _ => Err(QuorumError::InvalidUrl(url.clone())),
@@ -61,7 +61,11 @@ impl HttpLink {
 #[async_trait]
 impl ReplicaLink for HttpLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-        let request = self.client.post(self.call_url.clone()).body(request);
+        let request = self
+            .client
+            .get_client()
+            .post(self.call_url.clone())
+            .body(request);
         let response = (request.send().await)
             .and_then(reqwest::Response::error_for_status)
             .map_err(|error| LinkError(format_error_chain(&error)))?;

@@ -183,7 +183,7 @@ impl ClusterAccess {
     }
 
     /// Returns the ledger at the endpoints that this node dials.
-    fn route_ledger(&self) -> LedgerConfig {
+    pub(crate) fn route_ledger(&self) -> LedgerConfig {
         let mut ledger = self.ledger.clone();
         if let LedgerConfig::Etcd { endpoints, .. } = &mut ledger {
             for endpoint in endpoints {

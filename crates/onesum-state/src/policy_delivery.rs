@@ -1,4 +1,4 @@
-//! Gives a policy's revoked certificates to the launchers and the store servers, which enforce them.
+//! Gives a policy's revoked certificates to the launchers, the store servers and the etcd members, which enforce them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_policy::POLICY_PATH;
-use onesum_protocol::{Document, EpochChain};
+use onesum_protocol::{Document, EpochChain, Trust};
 use onesum_quorum::QuorumError;
-use onesum_storage::{ClusterMap, Ledger, StoreAddress};
+use onesum_storage::{ClusterMap, Ledger, LedgerConfig, StoreAddress};
 use onesum_transport::{build_client, format_error_chain};
 use url::Url;
 
 use crate::access::ClusterAccess;
 use crate::error::Result;
 use crate::ledger::{LinkRecord, Versioned, keys, read_map};
+use crate::policy_inbox::PolicyInbox;
 use crate::replica_addresses::ReplicaAddresses;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,21 +62,62 @@ impl ClusterAccess {
         Ok(failures.into_iter().flatten().collect())
     }
 
-    /// Keeps delivering the policy of `ledger`, once that revokes a certificate. The servers verify it.
-    pub async fn redeliver_policy(&self, ledger: &dyn Ledger) -> Infallible {
+    /// Opens the inbox of the ledger's etcd cluster. SQLite has none.
+    pub async fn open_policy_inbox(&self) -> Result<Option<PolicyInbox>> {
+        let LedgerConfig::Etcd { endpoints, .. } = self.route_ledger() else {
+            return Ok(None);
+        };
+        Ok(Some(
+            PolicyInbox::open(endpoints, &self.internal_tls).await?,
+        ))
+    }
+
+    /// Returns the verified chain of `ledger`, if its policy concerns TLS. This node's connections then
+    /// refuse the certificates that it revokes.
+    pub async fn adopt_tls_policy(
+        &self,
+        ledger: &dyn Ledger,
+        trust: &Trust,
+    ) -> Result<Option<EpochChain>> {
+        let record = ledger.get(keys::LINKS).await?;
+        let record = record
+            .as_ref()
+            .map(Versioned::<LinkRecord>::decode)
+            .transpose()?;
+        let chain = record.map(|record| record.value.chain).unwrap_or_default();
+        let Some(policy) = (chain.policy().map(|signed| &signed.policy)).filter(|policy| {
+            !policy.revoked_certificates.is_empty() || policy.tls_authority.is_some()
+        }) else {
+            return Ok(None);
+        };
+        let revoked = &self.internal_tls.revoked;
+        let known = revoked.list_serial_numbers();
+        if !policy
+            .revoked_certificates
+            .iter()
+            .all(|serial| known.contains(serial))
+        {
+            trust.advance_to(&chain)?;
+            revoked.add_serial_numbers(policy.revoked_certificates.iter().copied());
+        }
+        Ok(Some(chain))
+    }
+
+    /// Keeps adopting and delivering the policy of `ledger`. The servers verify it.
+    pub async fn redeliver_policy(&self, ledger: &dyn Ledger, trust: &Trust) -> Infallible {
+        let inbox = self.open_policy_inbox().await.ok().flatten();
         let deliver = async || -> Result<BTreeMap<Url, String>> {
-            let record = ledger.get(keys::LINKS).await?;
-            let record = record
-                .as_ref()
-                .map(Versioned::<LinkRecord>::decode)
-                .transpose()?;
-            let chain = record.map(|record| record.value.chain).unwrap_or_default();
-            if (chain.policy()).is_none_or(|signed| signed.policy.revoked_certificates.is_empty()) {
+            let Some(chain) = self.adopt_tls_policy(ledger, trust).await? else {
                 return Ok(BTreeMap::new());
-            }
+            };
             let store_urls = read_map(ledger).await?.as_ref().map(list_store_urls);
-            self.deliver_policy(&chain, &store_urls.unwrap_or_default())
-                .await
+            let failures = self
+                .deliver_policy(&chain, &store_urls.unwrap_or_default())
+                .await?;
+            if let Some(inbox) = &inbox {
+                inbox.put_chain(trust, &chain).await?;
+            }
+            Ok(failures)
         };
         loop {
             // The probes of the ledger, the replicas and the stores report each outage.

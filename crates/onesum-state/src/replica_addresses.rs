@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_protocol::ReplicaSet;
 use onesum_quorum::{HttpLink, LinkError, LinkReply, QuorumError, ReplicaLink};
-use onesum_transport::{ClientTls, build_client};
+use onesum_transport::{ClientTls, NodeClient};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -60,7 +60,7 @@ pub(crate) fn connect_replicas(
     metrics: &CallMetrics,
 ) -> Result<Vec<Arc<dyn ReplicaLink>>> {
     let routes = Arc::new(Routes {
-        client: build_client(Some(tls)).map_err(QuorumError::from)?,
+        client: NodeClient::new(Some(tls)).map_err(QuorumError::from)?,
         metrics: metrics.clone(),
         links: Mutex::default(),
     });
@@ -86,7 +86,7 @@ pub(crate) fn connect_replicas(
 }
 
 struct Routes {
-    client: reqwest::Client,
+    client: NodeClient,
     metrics: CallMetrics,
     /// By replica index.
     links: Mutex<Vec<(Arc<HttpLink>, CallMeter)>>,

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::{BoxError, Router};
+use futures::future::OptionFuture;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
@@ -28,7 +29,6 @@ use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
 use crate::low_priority::LowPriorityQueue;
 use crate::peer_stream::PeerStream;
-use crate::revoked_certificates::RevokedCertificates;
 use crate::self_wake::absorb_self_wakes;
 use crate::shared_stream::SharedStream;
 use crate::tls::TlsAcceptor;
@@ -57,7 +57,6 @@ pub(crate) struct ConnectionHandler {
     pub(crate) acceptor: Option<TlsAcceptor>,
     pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
-    pub(crate) revoked: RevokedCertificates,
 }
 
 impl ConnectionHandler {
@@ -78,14 +77,14 @@ impl ConnectionHandler {
             });
             let mut stream = PeerStream::<Box<dyn Socket>>::new(Box::new(observed_socket));
             let mut result = self.accept_tls(&mut stream).await;
-            let certificate_digest = stream.hash_peer_certificate();
+            let chain = stream.list_peer_certificates();
             let stream = SharedStream::new(stream);
             if result.is_ok() {
                 // A future has room for its largest state, even while its connection lingers.
                 let serving = Box::pin(async {
                     tokio::select! {
                      biased;
-                     () = self.revoked.wait_for_revocation(certificate_digest) => None,
+                     Some(()) = OptionFuture::from(self.acceptor.as_ref().map(|acceptor| acceptor.wait_for_revocation(chain))) => None,
                      result = self.serve_http(&stream, &activity) => Some(result),
                     }
                 });
@@ -275,7 +274,6 @@ mod tests {
                 acceptor: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
-                revoked: RevokedCertificates::default(),
             });
             let queue = Arc::new(EvictionQueue::new(MAX_CONNECTIONS));
             Self {

@@ -29,6 +29,14 @@ pub enum TransportError {
     Certificate(rcgen::Error),
     #[error("the text has no valid PEM certificate")]
     InvalidCertificate,
+    #[error("{0:?} is neither a network such as 10.0.0.0/16 nor a DNS name")]
+    InvalidNetwork(String),
     #[error("the server's threads failed: {0}")]
     Runtime(std::io::Error),
+}
+
+impl From<rcgen::Error> for TransportError {
+    fn from(cause: rcgen::Error) -> Self {
+        Self::Certificate(cause)
+    }
 }

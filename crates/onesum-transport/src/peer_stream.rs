@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
+use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::scratch::{SCRATCH_BYTES, Scratch};
@@ -67,8 +68,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerStream<S> {
         (self.session, self.unread, self.unsent) = Default::default();
     }
 
-    pub(crate) fn hash_peer_certificate(&self) -> Option<[u8; 32]> {
-        self.session.as_ref()?.hash_peer_certificate()
+    pub(crate) fn list_peer_certificates(&self) -> Vec<CertificateDer<'static>> {
+        (self.session.as_ref())
+            .map_or_else(Vec::new, |session| session.get_peer_certificates().to_vec())
     }
 
     /// Lends the available plaintext to `consume`, piece by piece, until it takes less than a piece.

@@ -1,15 +1,20 @@
 //! A private certificate authority for the links between nodes.
 //!
 //! Certificates use ECDSA P-256, which every TLS stack accepts. They are valid from 1975 to 4096,
-//! so no link depends on a clock. A policy revokes one by its digest, and a revocation list by its serial number.
+//! so no link depends on a clock. Only those of a [delegated](Authority::delegate_key) authority expire.
+//!
+//! A policy revokes a certificate by its serial number. A digest of the certificate would not do, since
+//! its holder can compute a second valid ECDSA signature.
+
+use std::time::{Duration, UNIX_EPOCH};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    PKCS_ECDSA_P256_SHA256, RevokedCertParams, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CidrSubnet, DnType,
+    ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    NameConstraints, PKCS_ECDSA_P256_SHA256, RevokedCertParams, date_time_ymd,
 };
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, DnsName};
 use zeroize::Zeroizing;
 
 use crate::TransportError;
@@ -17,10 +22,18 @@ use crate::TransportError;
 /// The common name of every [`CertificateUsage::Peer`] certificate, and of no other.
 pub const PEER_COMMON_NAME: &str = "onesum peer";
 
-/// A self-signed authority with its private key.
+/// Every root has this name, so that a cross certificate is self-issued and counts towards no path length.
+const ROOT_COMMON_NAME: &str = "onesum authority";
+
+/// A certificate's serial number: big-endian, with leading zeros.
+pub type SerialNumber = [u8; 20];
+
+/// An authority with its private key.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate_pem: String,
+    /// The certificates that follow each one that it issues.
+    chain_pem: String,
 }
 
 /// The side of a connection on which a certificate is accepted.
@@ -36,34 +49,61 @@ pub enum CertificateUsage {
 
 /// A certificate and its private key.
 pub struct CertifiedKey {
-    /// The certificate.
+    /// The certificate chain, leaf first.
     pub certificate_pem: String,
     /// The private key, in PKCS #8.
     pub private_key_pem: Zeroizing<String>,
 }
 
 impl Authority {
-    /// Generates an authority with a fresh key.
+    /// Generates a root with a fresh key.
     pub fn generate() -> Result<Self, TransportError> {
         let key = generate_key()?;
-        let parameters = build_authority_parameters();
-        let certificate = parameters
-            .self_signed(&key)
-            .map_err(TransportError::Certificate)?;
+        let parameters = build_authority_parameters(ROOT_COMMON_NAME);
         Ok(Self {
+            certificate_pem: parameters.self_signed(&key)?.pem(),
             issuer: Issuer::new(parameters, key),
-            certificate_pem: certificate.pem(),
+            chain_pem: String::new(),
         })
     }
 
-    /// Restores an authority from its [`certificate_pem`](Self::certificate_pem) and
-    /// [`private_key_pem`](Self::private_key_pem).
-    pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> Result<Self, TransportError> {
-        let key = KeyPair::from_pem(private_key_pem).map_err(TransportError::Certificate)?;
+    /// Restores a root from [`Self::to_pem`]: its private key, its certificate and its cross certificates.
+    pub fn from_pem(pem: &str) -> Result<Self, TransportError> {
+        let mut certificates = split_certificates(pem);
         Ok(Self {
-            issuer: Issuer::new(build_authority_parameters(), key),
-            certificate_pem: certificate_pem.to_owned(),
+            issuer: Issuer::new(
+                build_authority_parameters(ROOT_COMMON_NAME),
+                KeyPair::from_pem(pem)?,
+            ),
+            certificate_pem: certificates
+                .next()
+                .ok_or(TransportError::InvalidCertificate)?,
+            chain_pem: certificates.collect(),
         })
+    }
+
+    /// Restores the delegated authority `name` from the result of [`Self::delegate_key`] and its key.
+    pub fn from_delegation(
+        name: &str,
+        chain_pem: &str,
+        private_key_pem: &str,
+    ) -> Result<Self, TransportError> {
+        Ok(Self {
+            issuer: Issuer::new(
+                build_authority_parameters(name),
+                KeyPair::from_pem(private_key_pem)?,
+            ),
+            certificate_pem: split_certificates(chain_pem)
+                .next()
+                .ok_or(TransportError::InvalidCertificate)?,
+            chain_pem: chain_pem.to_owned(),
+        })
+    }
+
+    /// Returns the input of [`Self::from_pem`].
+    pub fn to_pem(&self) -> Zeroizing<String> {
+        let key = Zeroizing::new(self.issuer.key().serialize_pem());
+        Zeroizing::new([key.as_str(), &self.certificate_pem, &self.chain_pem].concat())
     }
 
     /// Returns the authority's certificate.
@@ -71,9 +111,62 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// Returns the authority's private key.
-    pub fn private_key_pem(&self) -> Zeroizing<String> {
-        Zeroizing::new(self.issuer.key().serialize_pem())
+    /// Has `earlier` certify this root. A peer that trusts only `earlier` then accepts what this root issues.
+    pub fn add_cross_certificate(&mut self, earlier: &Self) -> Result<(), TransportError> {
+        let mut parameters = build_authority_parameters(ROOT_COMMON_NAME);
+        let serial_number =
+            derive_serial_number(&[self.certificate_pem(), earlier.certificate_pem()].concat());
+        parameters.serial_number = Some(serial_number.to_vec().into());
+        parameters.use_authority_key_identifier_extension = true;
+        self.chain_pem += &parameters
+            .signed_by(self.issuer.key(), &earlier.issuer)?
+            .pem();
+        Ok(())
+    }
+
+    /// Whether etcd accepts the certificates of an authority below this root. The roots of releases up to
+    /// 0.4.0 have a path length of 0.
+    pub fn can_delegate(&self) -> bool {
+        const PATH_LENGTH_ZERO: [u8; 8] = [0x30, 6, 1, 1, 0xff, 2, 1, 0];
+        CertificateDer::from_pem_slice(self.certificate_pem.as_bytes()).is_ok_and(|der| {
+            der.windows(PATH_LENGTH_ZERO.len())
+                .all(|bytes| bytes != PATH_LENGTH_ZERO)
+        })
+    }
+
+    /// Makes `private_key_pem` the authority `name` for `networks`, each of which is a range such as
+    /// `10.0.0.0/16`, or a DNS name with those below it. Returns its chain. Its serial number derives from `name`.
+    pub fn delegate_key(
+        &self,
+        private_key_pem: &str,
+        name: &str,
+        networks: &[String],
+    ) -> Result<String, TransportError> {
+        let parse_network = |network: &String| match network.parse::<CidrSubnet>() {
+            Ok(range) => Ok(GeneralSubtree::IpAddress(range)),
+            Err(()) if DnsName::try_from(network.as_str()).is_ok() => {
+                Ok(GeneralSubtree::DnsName(network.clone()))
+            }
+            Err(()) => Err(TransportError::InvalidNetwork(network.clone())),
+        };
+        // A kind of name without a subtree would be unrestricted. No host has either of these names.
+        let mut permitted_subtrees = vec![
+            GeneralSubtree::DnsName("invalid".to_owned()),
+            GeneralSubtree::IpAddress(CidrSubnet::from_v4_prefix([0; 4], 32)),
+        ];
+        for network in networks {
+            permitted_subtrees.push(parse_network(network)?);
+        }
+        let mut parameters = build_authority_parameters(name);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.serial_number = Some(derive_serial_number(name).to_vec().into());
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.name_constraints = Some(NameConstraints {
+            permitted_subtrees,
+            excluded_subtrees: Vec::new(),
+        });
+        let key = Zeroizing::new(KeyPair::from_pem(private_key_pem)?);
+        Ok(parameters.signed_by(&*key, &self.issuer)?.pem() + &self.chain_pem)
     }
 
     /// Issues a certificate with a fresh key for `hosts`, which are DNS names or IP addresses.
@@ -82,9 +175,32 @@ impl Authority {
         hosts: &[String],
         usage: CertificateUsage,
     ) -> Result<CertifiedKey, TransportError> {
+        self.sign_leaf(CertificateParams::new(hosts)?, usage)
+    }
+
+    /// Like [`Self::issue`], for a certificate that expires after `lifetime`. Its serial number derives from
+    /// `node_name`, so that one revocation covers every renewal.
+    pub fn issue_expiring(
+        &self,
+        node_name: &str,
+        hosts: &[String],
+        usage: CertificateUsage,
+        lifetime: Duration,
+    ) -> Result<CertifiedKey, TransportError> {
+        let mut parameters = CertificateParams::new(hosts)?;
+        parameters.serial_number = Some(derive_serial_number(node_name).to_vec().into());
+        parameters.not_after =
+            date_time_ymd(1970, 1, 1) + UNIX_EPOCH.elapsed().unwrap_or_default() + lifetime;
+        self.sign_leaf(parameters, usage)
+    }
+
+    fn sign_leaf(
+        &self,
+        mut parameters: CertificateParams,
+        usage: CertificateUsage,
+    ) -> Result<CertifiedKey, TransportError> {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
-        let mut parameters = CertificateParams::new(hosts).map_err(TransportError::Certificate)?;
         let common_name = match usage {
             CertificateUsage::Server | CertificateUsage::Client => "onesum node",
             CertificateUsage::Peer => PEER_COMMON_NAME,
@@ -98,68 +214,100 @@ impl Authority {
             CertificateUsage::Peer => vec![ServerAuth, ClientAuth],
         };
         let key = Zeroizing::new(generate_key()?);
-        let certificate = parameters
-            .signed_by(&*key, &self.issuer)
-            .map_err(TransportError::Certificate)?;
         Ok(CertifiedKey {
-            certificate_pem: certificate.pem(),
+            certificate_pem: parameters.signed_by(&*key, &self.issuer)?.pem() + &self.chain_pem,
             private_key_pem: Zeroizing::new(key.serialize_pem()),
         })
     }
+}
 
-    /// Returns a revocation list in PEM, which has every certificate in `certificates_pem` and never expires.
-    pub fn build_revocation_list(&self, certificates_pem: &str) -> Result<String, TransportError> {
-        let (this_update, next_update) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
-        let describe_certificate = |certificate: CertificateDer| {
-            Some(RevokedCertParams {
-                serial_number: webpki::EndEntityCert::try_from(&certificate)
-                    .ok()?
-                    .serial()
-                    .to_vec()
-                    .into(),
-                revocation_time: this_update,
-                reason_code: None,
-                invalidity_date: None,
-            })
-        };
-        let revoked_certs: Option<Vec<_>> =
-            CertificateDer::pem_slice_iter(certificates_pem.as_bytes())
-                .map(|certificate| describe_certificate(certificate.ok()?))
-                .collect();
-        let revoked_certs = revoked_certs.ok_or(TransportError::InvalidCertificate)?;
-        let list = CertificateRevocationListParams {
-            this_update,
-            next_update,
-            crl_number: (revoked_certs.len() as u64).into(),
-            issuing_distribution_point: None,
-            revoked_certs,
-            key_identifier_method: KeyIdMethod::Sha256,
-        };
-        // The authority's certificate lacks this usage. etcd reads only the list's serial numbers.
-        let mut parameters = build_authority_parameters();
-        parameters.key_usages.push(KeyUsagePurpose::CrlSign);
-        (list.signed_by(&Issuer::new(parameters, self.issuer.key())))
-            .and_then(|list| list.pem())
-            .map_err(TransportError::Certificate)
+/// Generates a private key for [`Authority::delegate_key`].
+pub fn generate_key_pem() -> Result<Zeroizing<String>, TransportError> {
+    Ok(Zeroizing::new(
+        Zeroizing::new(generate_key()?).serialize_pem(),
+    ))
+}
+
+/// Returns a revocation list of `serial_numbers` in DER, which every etcd release reads. etcd does not check
+/// a list's signature, so a fresh key signs it.
+pub fn build_revocation_list(
+    serial_numbers: impl IntoIterator<Item = SerialNumber>,
+) -> Result<Vec<u8>, TransportError> {
+    let (this_update, next_update) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
+    let describe_certificate = |serial_number: SerialNumber| RevokedCertParams {
+        serial_number: serial_number.to_vec().into(),
+        revocation_time: this_update,
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let list = CertificateRevocationListParams {
+        this_update,
+        next_update,
+        crl_number: 1.into(),
+        issuing_distribution_point: None,
+        revoked_certs: serial_numbers
+            .into_iter()
+            .map(describe_certificate)
+            .collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    let mut parameters = build_authority_parameters(ROOT_COMMON_NAME);
+    parameters.key_usages.push(KeyUsagePurpose::CrlSign);
+    Ok(list
+        .signed_by(&Issuer::new(parameters, generate_key()?))?
+        .der()
+        .to_vec())
+}
+
+/// Returns each certificate of `pem` as a PEM text of its own.
+pub fn split_certificates(pem: &str) -> impl Iterator<Item = String> {
+    const FIRST_LINE: &str = "-----BEGIN CERTIFICATE-----";
+    const LAST_LINE: &str = "-----END CERTIFICATE-----";
+    let bodies = pem
+        .split(FIRST_LINE)
+        .skip(1)
+        .filter_map(|rest| rest.split_once(LAST_LINE));
+    bodies.map(|(body, _)| format!("{FIRST_LINE}{}{LAST_LINE}\n", body.replace('\r', "")))
+}
+
+/// Returns the serial number of the first certificate in `pem`.
+pub fn parse_serial_number(pem: &str) -> Result<SerialNumber, TransportError> {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+    (certificate.as_ref().and_then(read_serial_number)).ok_or(TransportError::InvalidCertificate)
+}
+
+/// Returns the serial number of the certificates of the delegated authority or joined node `name`.
+pub fn derive_serial_number(name: &str) -> SerialNumber {
+    let digest = blake3::derive_key("onesum v3 serial number", name.as_bytes());
+    let mut serial_number: SerialNumber = std::array::from_fn(|index| digest[index]);
+    // RFC 5280 permits a positive integer of 20 bytes.
+    serial_number[0] &= 0x7f;
+    serial_number
+}
+
+pub(crate) fn read_serial_number(certificate: &CertificateDer) -> Option<SerialNumber> {
+    let (certificate, mut padded) = (
+        webpki::EndEntityCert::try_from(certificate).ok()?,
+        SerialNumber::default(),
+    );
+    for (target, byte) in padded
+        .iter_mut()
+        .rev()
+        .zip(certificate.serial().iter().rev())
+    {
+        *target = *byte;
     }
+    Some(padded)
 }
 
-/// Returns the digest by which a server [refuses](crate::RevokedCertificates) the first certificate in `pem`.
-pub fn hash_certificate(pem: &str) -> Result<[u8; 32], TransportError> {
-    let certificate = CertificateDer::from_pem_slice(pem.as_bytes());
-    Ok(blake3::hash(&certificate.map_err(|_| TransportError::InvalidCertificate)?).into())
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
-fn generate_key() -> Result<KeyPair, TransportError> {
-    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(TransportError::Certificate)
-}
-
-fn build_authority_parameters() -> CertificateParams {
+fn build_authority_parameters(common_name: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
-    parameters
-        .distinguished_name
-        .push(DnType::CommonName, "onesum authority");
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    (parameters.distinguished_name).push(DnType::CommonName, common_name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters
 }

@@ -1,38 +1,41 @@
-//! The client certificates that a server refuses, although its authority has signed them.
+//! The certificates that a node refuses, although an authority in its files has signed them.
 
 use std::collections::BTreeSet;
 
+use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
-/// The BLAKE3 digests of revoked certificates, each over its DER. Clones share them.
-#[derive(Clone, Default)]
-pub struct RevokedCertificates(watch::Sender<BTreeSet<[u8; 32]>>);
+use crate::pki::{SerialNumber, read_serial_number};
+
+/// The serial numbers of revoked certificates and authorities. The set only grows, and clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct RevokedCertificates(watch::Sender<BTreeSet<SerialNumber>>);
 
 impl RevokedCertificates {
-    /// Revokes `digests`. The server closes their connections at once, also during a request.
-    pub fn add_digests(&self, digests: impl IntoIterator<Item = [u8; 32]>) {
+    /// Revokes `serial_numbers`. A server closes their connections at once, also during a request.
+    pub fn add_serial_numbers(&self, serial_numbers: impl IntoIterator<Item = SerialNumber>) {
         self.0.send_if_modified(|held| {
             let old_count = held.len();
-            held.extend(digests);
+            held.extend(serial_numbers);
             held.len() > old_count
         });
     }
 
-    /// Whether the certificate with `digest` is revoked.
-    pub fn contains_digest(&self, digest: &[u8; 32]) -> bool {
-        self.0.borrow().contains(digest)
+    /// Returns the revoked serial numbers.
+    pub fn list_serial_numbers(&self) -> BTreeSet<SerialNumber> {
+        self.0.borrow().clone()
     }
 
-    /// Returns once the certificate with `digest` is revoked, and never for a client without one.
-    pub(crate) async fn wait_for_revocation(&self, digest: Option<[u8; 32]>) {
-        let Some(digest) = digest else {
-            return std::future::pending().await;
-        };
-        let _sender_is_alive = self
-            .0
-            .subscribe()
-            .wait_for(|held| held.contains(&digest))
-            .await
-            .map(drop);
+    /// Counts the revoked serial numbers. A client must reconnect when the count changes.
+    pub fn count_serial_numbers(&self) -> usize {
+        self.0.borrow().len()
+    }
+
+    pub(crate) fn contains_certificate(&self, certificate: &CertificateDer) -> bool {
+        read_serial_number(certificate).is_some_and(|serial| self.0.borrow().contains(&serial))
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<BTreeSet<SerialNumber>> {
+        self.0.subscribe()
     }
 }

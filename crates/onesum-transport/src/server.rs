@@ -69,7 +69,6 @@ pub struct Server {
     slots: Arc<Semaphore>,
     spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
-    revoked: RevokedCertificates,
 }
 
 impl Server {
@@ -92,7 +91,6 @@ impl Server {
             local_address: listener.local_addr().map_err(map_error)?,
             listener,
             acceptor,
-            revoked: RevokedCertificates::default(),
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
@@ -108,7 +106,13 @@ impl Server {
 
     /// Returns the set of client certificates that this server refuses, which starts empty.
     pub fn get_revoked_certificates(&self) -> RevokedCertificates {
-        self.revoked.clone()
+        let verifier = self
+            .acceptor
+            .as_ref()
+            .and_then(|acceptor| acceptor.client_verifier.as_ref());
+        verifier
+            .map(|verifier| verifier.revoked.clone())
+            .unwrap_or_default()
     }
 
     /// Serves `router` until `shutdown` is cancelled, then finishes the requests in flight and
@@ -147,7 +151,6 @@ impl Server {
             acceptor: self.acceptor.clone(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
-            revoked: self.revoked.clone(),
         });
         let connections = TaskTracker::new();
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use rustls::ProtocolVersion;
+use rustls::pki_types::CertificateDer;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus, WriteTraffic,
@@ -38,7 +39,7 @@ pub(crate) struct TlsSession {
 impl TlsSession {
     pub(crate) fn new(acceptor: &TlsAcceptor) -> io::Result<Self> {
         Ok(Self {
-            connection: UnbufferedServerConnection::new(Arc::clone(&acceptor.0))
+            connection: UnbufferedServerConnection::new(Arc::clone(&acceptor.config))
                 .map_err(io::Error::other)?,
             incomplete_input: Vec::new(),
             has_peer_closed: false,
@@ -50,9 +51,9 @@ impl TlsSession {
         self.connection.is_handshaking()
     }
 
-    /// Returns the BLAKE3 digest of the peer's certificate, if it has presented one.
-    pub(crate) fn hash_peer_certificate(&self) -> Option<[u8; 32]> {
-        Some(blake3::hash(self.connection.peer_certificates()?.first()?).into())
+    /// Returns the chain that the peer has presented, leaf first.
+    pub(crate) fn get_peer_certificates(&self) -> &[CertificateDer<'static>] {
+        self.connection.peer_certificates().unwrap_or_default()
     }
 
     /// Whether the peer has sent `close_notify`.

@@ -112,6 +112,7 @@ fn write_identity(
         authority: directory.join("authority.pem"),
         certificate: directory.join(format!("{name}.pem")),
         private_key: directory.join(format!("{name}.key")),
+        revoked: Default::default(),
     };
     fs::write(&identity.certificate, issued.certificate_pem).unwrap();
     fs::write(&identity.private_key, &issued.private_key_pem).unwrap();
@@ -133,8 +134,7 @@ async fn mutual_tls_accepts_only_client_certificates_of_its_authority() {
     let server = start_server(Some(tls), 8).await;
     let url = format!("https://{}/", server.address);
 
-    let restored =
-        Authority::from_pem(authority.certificate_pem(), &authority.private_key_pem()).unwrap();
+    let restored = Authority::from_pem(&authority.to_pem()).unwrap();
     let client = write_identity(directory, "client", &restored, CertificateUsage::Client);
     assert_eq!(fetch_text(Some(&client), &url).await.unwrap(), "ok");
 

@@ -55,7 +55,7 @@ enum Command {
     EnrollDevice(commands::enroll_device::Arguments),
     /// Add an aggregator to a deployment
     AddAggregator(commands::add_node::Arguments),
-    /// Remove an aggregator, so that its port is free and it gets no later secret
+    /// Remove an aggregator, and revoke its certificates
     RemoveAggregator(commands::add_node::RemovalArguments),
     /// Add a store to a deployment
     AddStore(commands::add_node::StoreArguments),
@@ -71,8 +71,10 @@ enum Command {
     RemoveStore(commands::repair::RemovalArguments),
     /// Issue a TLS certificate for a load balancer
     IssueCertificate(commands::issue_certificate::Arguments),
-    /// Remove a compromised aggregator, and revoke its certificate
-    RevokeNode(commands::revoke_node::Arguments),
+    /// Revoke the certificates of a compromised node, and remove it if it is an aggregator
+    RevokeNode(commands::certificates::RevocationArguments),
+    /// Replace the TLS authority and every node's certificates; devices keep their trust file
+    RotateTlsAuthority(commands::certificates::RotationArguments),
     /// Replace the key that signs receipts; devices keep their trust file
     RotateReceiptKey(commands::rollout::RotationArguments),
     /// Replace the enclave binary; devices keep their trust file
@@ -183,7 +185,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Configure(arguments) => commands::configure::run(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),
-        Command::RevokeNode(arguments) => commands::revoke_node::run(arguments),
+        Command::RevokeNode(arguments) => commands::certificates::run_revocation(arguments),
+        Command::RotateTlsAuthority(arguments) => commands::certificates::run_rotation(arguments),
         Command::RotateReceiptKey(arguments) => commands::rollout::run_key_rotation(arguments),
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),
         Command::ReplaceReplica(arguments) => commands::roster::run_replacement(arguments),

@@ -12,15 +12,18 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-use rustls_platform_verifier::BuilderVerifierExt;
+use rustls_platform_verifier::Verifier;
 use tower::{BoxError, Service, ServiceExt};
 
 use super::buffered_socket::BufferedSocket;
 use super::resolver::resolve_name;
+use super::revocation::RevocationVerifier;
 
 /// A socket takes more of a body only while it holds fewer unsent bytes than this.
 ///
@@ -39,15 +42,21 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 pub(super) type Connector = HttpsConnector<RouteConnector>;
 
 /// The certificate authorities that a connection trusts.
-pub(super) enum Roots<'a> {
-    Pem(&'a str),
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Roots {
+    Pem(String),
     Platform,
-    PlatformAndPem(&'a str),
+    PlatformAndPem(String),
     None,
 }
 
-pub(super) fn build_connector(roots: Roots<'_>, proxies: Matcher) -> Result<Connector, BoxError> {
-    let tls_config = Arc::new(build_tls_config(roots)?);
+/// Its connections refuse the certificates with the serial numbers `revoked`.
+pub(super) fn build_connector(
+    roots: &Roots,
+    revoked: &[[u8; 20]],
+    proxies: Matcher,
+) -> Result<Connector, BoxError> {
+    let tls_config = Arc::new(build_tls_config(roots, revoked)?);
     let route_connector = RouteConnector {
         proxies: Arc::new(proxies),
         tls_config: Arc::clone(&tls_config),
@@ -55,25 +64,36 @@ pub(super) fn build_connector(roots: Roots<'_>, proxies: Matcher) -> Result<Conn
     Ok(HttpsConnector::from((route_connector, tls_config)))
 }
 
-fn build_tls_config(roots: Roots<'_>) -> Result<ClientConfig, BoxError> {
+fn build_tls_config(roots: &Roots, revoked: &[[u8; 20]]) -> Result<ClientConfig, BoxError> {
     let provider = Arc::new(aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_safe_default_protocol_versions()?;
-    let builder = match roots {
-        Roots::Pem(pem) => builder.with_root_certificates(parse_roots(pem)?),
-        Roots::Platform => builder.with_platform_verifier()?,
+    let verifier: Option<Arc<dyn ServerCertVerifier>> = match roots {
+        Roots::Pem(pem) => Some(
+            WebPkiServerVerifier::builder_with_provider(parse_roots(pem)?.into(), provider)
+                .build()?,
+        ),
         #[cfg(not(target_os = "android"))]
         Roots::PlatformAndPem(pem) => {
             let roots = CertificateDer::pem_slice_iter(pem.as_bytes());
             let roots = roots.collect::<Result<Vec<_>, _>>()?;
-            let verifier =
-                rustls_platform_verifier::Verifier::new_with_extra_roots(roots, provider)?;
-            (builder.dangerous()).with_custom_certificate_verifier(Arc::new(verifier))
+            Some(Arc::new(Verifier::new_with_extra_roots(roots, provider)?))
         }
         // Android's verifier takes further roots only from the app's network security configuration.
         #[cfg(target_os = "android")]
-        Roots::PlatformAndPem(_) => builder.with_platform_verifier()?,
-        Roots::None => builder.with_root_certificates(RootCertStore::empty()),
+        Roots::PlatformAndPem(_) => Some(Arc::new(Verifier::new(provider)?)),
+        Roots::Platform => Some(Arc::new(Verifier::new(provider)?)),
+        Roots::None => None,
+    };
+    let builder = match verifier {
+        Some(inner) => {
+            let verifier = RevocationVerifier {
+                inner,
+                revoked: revoked.to_vec(),
+            };
+            (builder.dangerous()).with_custom_certificate_verifier(Arc::new(verifier))
+        }
+        None => builder.with_root_certificates(RootCertStore::empty()),
     };
     let mut config = builder.with_no_client_auth();
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
@@ -152,7 +172,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
         let proxies = Matcher::builder().all(proxy_url).build_strict().unwrap();
-        let connecting = build_connector(Roots::None, proxies)
+        let connecting = build_connector(&Roots::None, &[], proxies)
             .unwrap()
             .oneshot(Uri::from_static("http://aggregator.invalid:7400/v1/status"));
         let proxying = async {

@@ -11,32 +11,50 @@ use onesum_protocol::{Document, EpochChain, Trust, Witness};
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
 
-use super::Aggregators;
 use super::failover::Failover;
+use super::{Aggregators, Transport};
 use crate::epochs::advance_trust;
 use crate::reply::check_status;
 use crate::{ClientError, DeviceStore, RequestError, RollbackError, load_receipt_header};
 
 /// The trust file at the latest verified epoch. Clones share it.
 #[derive(Clone)]
-pub(crate) struct LatestTrust(Arc<Mutex<Arc<Trust>>>);
+pub(crate) struct LatestTrust {
+    trust: Arc<Mutex<Arc<Trust>>>,
+    /// They follow the policy of `trust`.
+    transports: Arc<[Arc<dyn Transport>]>,
+}
 
 impl LatestTrust {
-    pub(crate) fn new(trust: Arc<Trust>) -> Self {
-        Self(Arc::new(Mutex::new(trust)))
+    pub(crate) fn new(trust: Arc<Trust>, transports: Arc<[Arc<dyn Transport>]>) -> Self {
+        let latest = Self {
+            trust: Arc::new(Mutex::new(Arc::clone(&trust))),
+            transports,
+        };
+        latest.apply_policy(&trust);
+        latest
     }
 
     pub(crate) fn get_trust(&self) -> Arc<Trust> {
-        Arc::clone(&self.0.lock())
+        Arc::clone(&self.trust.lock())
     }
 
     /// Verifies `chain` and adopts it. After an error nothing has changed.
     pub(crate) fn advance_to(&self, chain: &EpochChain) -> Result<(), RequestError> {
-        let mut trust = self.0.lock();
+        let mut trust = self.trust.lock();
         if trust.task.to_chain() != *chain {
             *trust = advance_trust(&trust, chain)?.into();
+            self.apply_policy(&trust);
         }
         Ok(())
+    }
+
+    fn apply_policy(&self, trust: &Trust) {
+        if let Some(policy) = trust.policy() {
+            self.transports
+                .iter()
+                .for_each(|transport| transport.apply_policy(policy));
+        }
     }
 
     /// Applies the reply to `GET BASE/epochs`.

@@ -11,6 +11,7 @@ mod failover;
 mod hedging;
 mod publication;
 pub mod resolver;
+mod revocation;
 mod transport;
 mod upload;
 

@@ -18,6 +18,8 @@ use hyper::body::Frame;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use onesum_protocol::Policy;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use url::{Host, Url};
@@ -48,19 +50,35 @@ pub trait Transport: Send + Sync + 'static {
         &self,
         request: Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError>;
+
+    /// Gets each verified policy that the client adopts, whose TLS authorities and revocations then apply.
+    fn apply_policy(&self, _policy: &Policy) {}
 }
 
 /// HTTP/1.1 with rustls. Clones share one connection pool.
 ///
 /// Any body but that of a `POST` waits for `100 Continue`, so a refused upload sends only its headers.
 #[derive(Clone, Debug)]
-pub struct HttpTransport(Client<Connector, RequestBody>);
+pub struct HttpTransport(Arc<Mutex<ConnectionPool>>);
+
+#[derive(Debug)]
+struct ConnectionPool {
+    client: Client<Connector, RequestBody>,
+    settings: PoolSettings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct PoolSettings {
+    roots: Roots,
+    revoked: Vec<[u8; 20]>,
+    uses_proxies: bool,
+}
 
 impl HttpTransport {
     /// Trusts only the PEM `tls_authority` if there is one, and otherwise the platform's roots.
     /// Uses the environment's proxy settings, unless all `urls` are loopback addresses.
     pub fn new(tls_authority: Option<&str>, urls: &[Url]) -> Result<Self, ClientError> {
-        Self::with_roots(tls_authority.map(Roots::Pem), urls)
+        Self::with_roots(tls_authority.map(|pem| Roots::Pem(pem.into())), urls)
     }
 
     /// Like [`Self::new`], but trusts the platform's roots too, since a CDN has a public certificate.
@@ -68,27 +86,41 @@ impl HttpTransport {
         tls_authority: Option<&str>,
         urls: &[Url],
     ) -> Result<Self, ClientError> {
-        Self::with_roots(tls_authority.map(Roots::PlatformAndPem), urls)
+        Self::with_roots(
+            tls_authority.map(|pem| Roots::PlatformAndPem(pem.into())),
+            urls,
+        )
     }
 
-    fn with_roots(roots: Option<Roots<'_>>, urls: &[Url]) -> Result<Self, ClientError> {
+    fn with_roots(roots: Option<Roots>, urls: &[Url]) -> Result<Self, ClientError> {
         let roots = match roots {
             Some(roots) => roots,
             // Loading the platform's roots is slow, and fails on a host that has none.
             None if urls.iter().all(|url| url.scheme() == "http") => Roots::None,
             None => Roots::Platform,
         };
-        let proxies = match urls.iter().all(is_loopback) {
-            true => Matcher::builder().build_lossy(),
-            false => Matcher::from_env(),
+        let settings = PoolSettings {
+            roots,
+            revoked: Vec::new(),
+            uses_proxies: !urls.iter().all(is_loopback),
         };
-        let connector = build_connector(roots, proxies)
+        Ok(Self(Arc::new(ConnectionPool::new(settings)?.into())))
+    }
+}
+
+impl ConnectionPool {
+    fn new(settings: PoolSettings) -> Result<Self, ClientError> {
+        let proxies = match settings.uses_proxies {
+            false => Matcher::builder().build_lossy(),
+            true => Matcher::from_env(),
+        };
+        let connector = build_connector(&settings.roots, &settings.revoked, proxies)
             .map_err(|error| ClientError::HttpSetup(describe_root_cause(&*error)))?;
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .http1_max_buf_size(MAX_BUFFER_BYTES)
             .build(connector);
-        Ok(Self(client))
+        Ok(Self { client, settings })
     }
 }
 
@@ -111,9 +143,28 @@ impl Transport for HttpTransport {
         (request.headers_mut().entry(ACCEPT_ENCODING))
             .or_insert(HeaderValue::from_static("identity"));
         let is_plaintext = request.uri().scheme() == Some(&Scheme::HTTP);
-        let response = (self.0.request(request).await)
-            .map_err(|error| classify_error(&error, is_plaintext))?;
+        let responding = self.0.lock().client.request(request);
+        let response = (responding.await).map_err(|error| classify_error(&error, is_plaintext))?;
         Ok(response.map(|body| body.into_data_stream().map_err(io::Error::other).boxed()))
+    }
+
+    /// After a change, no later request uses a connection or a TLS session from before.
+    fn apply_policy(&self, policy: &Policy) {
+        let mut pool = self.0.lock();
+        let mut settings = pool.settings.clone();
+        let (Roots::Pem(pem) | Roots::PlatformAndPem(pem)) = &mut settings.roots else {
+            return;
+        };
+        if let Some(rotated) = &policy.tls_authority {
+            pem.clone_from(rotated);
+        }
+        settings.revoked.clone_from(&policy.revoked_certificates);
+        // With unusable authorities, the device could not fetch the policy that corrects them.
+        if settings != pool.settings
+            && let Ok(next) = ConnectionPool::new(settings)
+        {
+            *pool = next;
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use onesum_storage::{LedgerConfig, StoreConfig};
 use onesum_transport::ServerConfig;
 use url::Url;
 
+use crate::node_files::get_host_path;
 use crate::{files, layout};
 
 /// What a node may access besides the system's libraries, TLS roots and resource limits.
@@ -75,9 +76,7 @@ impl AccessPolicy {
     /// Permits the files that a store's config names.
     pub fn for_store(config: &StoreConfig) -> Self {
         let mut policy = Self::for_server(&config.server, &config.directory);
-        if Path::new(layout::POLICY_DIRECTORY).exists() {
-            policy.allow_directory(layout::POLICY_DIRECTORY.as_ref());
-        }
+        policy.allow_policy_directory();
         policy
     }
 
@@ -92,16 +91,18 @@ impl AccessPolicy {
         policy
     }
 
-    /// Permits running `program`, reading the member's directory and writing its data directory.
+    /// Permits running `program`, reading the member's directory and writing its data and policy directories.
     pub fn for_etcd(program: &Path) -> Self {
-        Self {
+        let mut policy = Self {
             // Go reads the longest permitted listen queue from the second path.
             readable_paths: vec![".".into(), "/proc/sys/net/core/somaxconn".into()],
             writable_directories: vec![layout::DATA_DIRECTORY.into()],
             program: Some(program.to_owned()),
             resolves_names: true,
             ..Self::default()
-        }
+        };
+        policy.allow_policy_directory();
+        policy
     }
 
     fn for_server(server: &ServerConfig, data_directory: &Path) -> Self {
@@ -110,8 +111,19 @@ impl AccessPolicy {
             policy.readable_paths = vec![tls.certificate, tls.private_key];
             policy.readable_paths.extend(tls.client_authority);
         }
+        // A rule for a certificate's file would not cover its replacement. A node's directory in a host's has
+        // no other node's secret, which is unknown for a config file elsewhere.
+        if get_host_path(layout::MANIFEST_FILE).exists() {
+            policy.readable_paths.push(".".into());
+        }
         policy.allow_directory(data_directory);
         policy
+    }
+
+    fn allow_policy_directory(&mut self) {
+        if Path::new(layout::POLICY_DIRECTORY).exists() {
+            self.allow_directory(layout::POLICY_DIRECTORY.as_ref());
+        }
     }
 
     fn allow_directory(&mut self, directory: &Path) {

@@ -200,9 +200,10 @@ impl Deployment {
         }
         if needs_permits {
             self.permit_genesis(&genesis, writes)?;
-            for store in self.spec.topology.select_nodes(Role::Store) {
+            let nodes = self.spec.topology.nodes.iter();
+            for node in nodes.filter(|node| matches!(node.role, Role::Store | Role::Etcd)) {
                 let path =
-                    write_trust_anchor(&store.resolve_directory(&self.directory), &self.trust)?;
+                    write_trust_anchor(&node.resolve_directory(&self.directory), &self.trust)?;
                 writes.report_write(MigrationWrite::File(path))?;
             }
         }

@@ -295,6 +295,7 @@ pub fn issue_certificate(authority: &Authority, usage: CertificateUsage, stem: &
         authority: write_file("authority", authority.certificate_pem()),
         certificate: write_file("certificate", &issued.certificate_pem),
         private_key: write_file("key", &issued.private_key_pem),
+        revoked: Default::default(),
     }
 }
 

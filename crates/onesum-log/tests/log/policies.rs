@@ -11,6 +11,7 @@ fn build_policy_command(state: &VerifiedState, version: u64, owner_ids: [u8; 2])
         version,
         receipt_keys: vec![derive_ballot_key(0).public_key().into()],
         revoked_certificates: Vec::new(),
+        tls_authority: None,
         delegates: Vec::new(),
     };
     let sign = |index: u8| {

@@ -27,7 +27,7 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
     let sign = |edit: fn(&mut Policy)| offer_policy(&FIXTURE, FIXTURE.sign_policy(edit));
     let valid = FIXTURE.sign_policy(|policy| {
         rotate_receipt_key(policy);
-        policy.revoked_certificates.push(Digest([7; 32]));
+        policy.revoked_certificates.push([7; 20]);
     });
     let changed = FIXTURE.change_roster(None, replace_owners);
     let by_old_owners = FIXTURE
@@ -72,11 +72,10 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
 
 #[test]
 fn an_oversized_policy_is_refused() {
-    let signed =
-        FIXTURE.sign_policy(|policy| policy.revoked_certificates = vec![Digest::default(); 1024]);
+    let signed = FIXTURE.sign_policy(|policy| policy.revoked_certificates = vec![[0; 20]; 1640]);
     assert_eq!(
         signed.verify(ROUND.task().links()),
-        Err(PolicyError::TooLarge(32_853))
+        Err(PolicyError::TooLarge(32_886))
     );
 }
 

@@ -23,7 +23,7 @@ use onesum_enclave::message::{CALL_PATH, PEAK_MEMORY_HEADER, Reply};
 use onesum_launcher::LauncherConfig;
 use onesum_protocol::{BatchReply, Document, UploadRejection};
 use onesum_quorum::{HttpLink, ReplicaLink};
-use onesum_transport::{Server, ServerConfig, ServerTls, build_client};
+use onesum_transport::{NodeClient, Server, ServerConfig, ServerTls};
 use rand::RngExt;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -111,7 +111,7 @@ impl ReplyCorruptor {
         config_path: &Path,
     ) -> Result<(), ProxyError> {
         let mut config: AggregatorConfig = read_toml(config_path)?;
-        let client = build_client(Some(&resolve_tls(&config, config_path)))?;
+        let client = NodeClient::new(Some(&resolve_tls(&config, config_path)))?;
         let url = &mut config.enclave_urls[self.replica_index];
         let proxy = Proxy {
             link: HttpLink::new(client, url)?,

@@ -15,7 +15,7 @@ use onesum_protocol::{Digest, Document};
 use onesum_quorum::{HttpLink, ReplicaLink};
 use onesum_state::blobs::{BATCHES, CHECKPOINTS};
 use onesum_storage::StoreId;
-use onesum_transport::build_client;
+use onesum_transport::NodeClient;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
@@ -102,7 +102,7 @@ impl Injector {
 
     /// Waits until the aggregators have made the replica a voter, and have repaired its seeds.
     pub(super) async fn wait_for_catch_up(&self, replica: &Component) -> Result<(), FaultError> {
-        let client = build_client(Some(&self.etcd.tls)).map_err(io::Error::other)?;
+        let client = NodeClient::new(Some(&self.etcd.tls)).map_err(io::Error::other)?;
         let link = HttpLink::new(client, &self.get_url(&replica.name)).map_err(io::Error::other)?;
         let request = Request::GetStatus {
             challenge: Digest::default(),

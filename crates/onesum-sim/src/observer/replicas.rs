@@ -13,7 +13,7 @@ use onesum_log::{
 };
 use onesum_protocol::{CertifiedBatch, Digest, Document, MemberSet, RoundNumber, Vote};
 use onesum_quorum::{HttpLink, ReplicaLink};
-use onesum_transport::{ClientTls, build_client};
+use onesum_transport::{ClientTls, NodeClient};
 use tokio::time::timeout;
 
 use super::EventLog;
@@ -37,7 +37,7 @@ impl Replicas {
         log: EventLog,
     ) -> Result<Self, SimulationError> {
         let config: AggregatorConfig = onesum_cluster::read_toml(config_path)?;
-        let client = build_client(Some(&resolve_tls(&config, config_path)))
+        let client = NodeClient::new(Some(&resolve_tls(&config, config_path)))
             .map_err(|error| SimulationError::from_file(config_path, error))?;
         let links = (config.enclave_urls.iter())
             .map(|url| HttpLink::new(client.clone(), url))
@@ -193,5 +193,6 @@ pub(crate) fn resolve_tls(config: &AggregatorConfig, config_path: &Path) -> Clie
         authority: resolve(&config.internal_tls.authority),
         certificate: resolve(&config.internal_tls.certificate),
         private_key: resolve(&config.internal_tls.private_key),
+        revoked: Default::default(),
     }
 }

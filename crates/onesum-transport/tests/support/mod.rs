@@ -32,6 +32,7 @@ impl TestIdentity {
             authority: write_file("authority.pem", authority.certificate_pem()),
             certificate: server.certificate.clone(),
             private_key: server.private_key.clone(),
+            revoked: Default::default(),
         };
         Self {
             server,

@@ -9,6 +9,8 @@ use onesum_admin::{Admin, NewStore};
 use onesum_cluster::{Deployment, Host, Node, read_cluster_access};
 use onesum_storage::{StoreAddress, Zone};
 
+use super::certificates::print_policy_report;
+use super::roster;
 use crate::output::{format_up_command, print_line};
 use crate::runtime;
 
@@ -40,9 +42,8 @@ pub struct HostArguments {
 
 #[derive(clap::Args)]
 pub struct RemovalArguments {
-    /// The directory from `onesum init`
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
+    #[command(flatten)]
+    roster: roster::Arguments,
     /// The aggregator, such as aggregator-3
     name: String,
 }
@@ -90,13 +91,22 @@ pub fn run_add_aggregator(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 pub fn run_remove_aggregator(arguments: RemovalArguments) -> anyhow::Result<ExitCode> {
     let name = arguments.name;
-    let next_step = match Deployment::open(&arguments.directory)?.remove_aggregator(&name)? {
+    let report = (arguments.roster).run_change(async |deployment, options| {
+        deployment.remove_aggregator(&name, options).await
+    })?;
+    let next_step = match report.host {
         None => "a running `onesum up` drains it".to_owned(),
         Some(host) => format!(
             "on host {host}, delete its table from nodes.toml, and its directory once it has exited"
         ),
     };
     print_line(format_args!("removed {name}; {next_step}"))?;
+    match report.revocation {
+        Ok(report) => print_policy_report("its certificates are revoked", &report)?,
+        Err(error) => print_line(format_args!(
+            "its certificates stay valid until the next `onesum revoke-node` or `remove-aggregator`, since {error}"
+        ))?,
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
-    AccessPolicy, ClusterError, Confinement, WritableDirectories, add_revocation_list,
-    confine_node, find_etcd_program, layout, measure_memory_share, read_toml,
+    AccessPolicy, ClusterError, Confinement, WritableDirectories, confine_node, find_etcd_program,
+    layout, measure_memory_share, read_toml, run_guarded_etcd,
 };
 use onesum_enrolment::{EnrolmentConfig, EnrolmentServer};
 use onesum_launcher::LauncherConfig;
@@ -138,12 +138,27 @@ pub fn run_enrolment_server(arguments: ConfinedArguments) -> anyhow::Result<Exit
     )
 }
 
-/// Replaces this process with etcd, which inherits its confinement.
+/// etcd inherits the confinement of this process.
 pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let program = find_etcd_program()?;
-    let config_path = add_revocation_list(arguments.node.enter_directory()?)?;
+    let config_path = arguments.node.enter_directory()?;
     raise_open_file_limit();
     arguments.confine_process(&AccessPolicy::for_etcd(&program))?;
+    if Path::new(layout::TRUST_ANCHOR_FILE).exists() {
+        return runtime::block_on_current_thread(async {
+            let status =
+                run_guarded_etcd(&program, &config_path, runtime::listen_for_shutdown()?).await?;
+            Ok(status.map_or(ExitCode::SUCCESS, |status| {
+                tracing::error!("etcd exited ({status})");
+                ExitCode::FAILURE
+            }))
+        });
+    }
+    // `onesum migrate` needs etcd before it can write that file.
+    tracing::warn!(
+        "{} is missing, so this member refuses no revoked certificate",
+        layout::TRUST_ANCHOR_FILE
+    );
     let error = Command::new(&program)
         .arg("--config-file")
         .arg(config_path)

@@ -37,6 +37,8 @@ mod s3;
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
 mod tasks;
+mod thief;
+mod tls_rotation;
 mod training;
 mod url_key;
 mod validation;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use http::Method;
-use onesum_transport::{ClientTls, build_client, format_error_chain};
-use reqwest::{Client, RequestBuilder, Response};
+use onesum_transport::{ClientTls, NodeClient, format_error_chain};
+use reqwest::{RequestBuilder, Response};
 
 use super::Backend;
 use super::download::{read_body, wait_for_progress};
@@ -23,7 +23,7 @@ const MAX_QUOTED_LENGTH: usize = 200;
 
 #[derive(Clone)]
 pub(super) struct RemoteVolume {
-    client: Client,
+    client: NodeClient,
     /// Without a trailing `/`.
     base_url: String,
 }
@@ -41,13 +41,15 @@ impl RemoteVolume {
             return Err(reject("https needs a client certificate"));
         }
         Ok(Self {
-            client: build_client(tls).map_err(|error| reject(&format_error_chain(&error)))?,
+            client: NodeClient::new(tls).map_err(|error| reject(&format_error_chain(&error)))?,
             base_url: url.trim_end_matches('/').to_owned(),
         })
     }
 
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        (self.client).request(method, format!("{}{path}", self.base_url))
+        self.client
+            .get_client()
+            .request(method, format!("{}{path}", self.base_url))
     }
 }
 

@@ -9,7 +9,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
-use onesum_transport::{format_error_chain, resolve_name};
+use onesum_transport::{RevokedCertificates, format_error_chain, resolve_name};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
@@ -38,6 +38,7 @@ pub struct Member {
     endpoint: Endpoint,
     /// Present if and only if the URL's scheme is `https`.
     tls: Option<Arc<rustls::ClientConfig>>,
+    revoked: RevokedCertificates,
     request_channel: LazyChannel,
     /// Behind a large request or a watch's backlog, a probe would measure that transfer, not the member.
     probe_channel: LazyChannel,
@@ -47,7 +48,8 @@ pub struct Member {
     stream_traffic: StreamTraffic,
 }
 
-type LazyChannel = Mutex<Option<(Channel, Arc<Traffic>)>>;
+/// With the count of revocations at its creation.
+type LazyChannel = Mutex<Option<((Channel, Arc<Traffic>), usize)>>;
 
 /// The traffic of the connection on which a stream was last opened.
 pub type StreamTraffic = Arc<Mutex<Arc<Traffic>>>;
@@ -57,6 +59,7 @@ impl Member {
     pub fn new(
         url: &Url,
         tls: Option<&Arc<rustls::ClientConfig>>,
+        revoked: RevokedCertificates,
         probe_timeout: Arc<ProbeTimeout>,
         stream_traffic: StreamTraffic,
     ) -> Result<Self, LedgerError> {
@@ -76,6 +79,7 @@ impl Member {
             min_round_trip: MinRoundTrip::default(),
             endpoint,
             tls,
+            revoked,
             request_channel: Mutex::default(),
             probe_channel: Mutex::default(),
             probe_timeout,
@@ -167,11 +171,14 @@ impl Member {
     }
 
     fn get_channel(&self, channel: &LazyChannel) -> (Channel, Arc<Traffic>) {
+        let (mut channel, count) = (channel.lock(), self.revoked.count_serial_numbers());
+        // The member's own certificate may be among those revoked since.
+        channel.take_if(|(_, old_count)| *old_count != count);
         let create_channel = || {
             let traffic = Arc::default();
-            (self.create_channel(Arc::clone(&traffic)), traffic)
+            ((self.create_channel(Arc::clone(&traffic)), traffic), count)
         };
-        channel.lock().get_or_insert_with(create_channel).clone()
+        channel.get_or_insert_with(create_channel).0.clone()
     }
 
     fn create_channel(&self, traffic: Arc<Traffic>) -> Channel {

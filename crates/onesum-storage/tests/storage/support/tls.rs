@@ -31,6 +31,7 @@ impl Certificates {
                 authority: authority_path.clone(),
                 certificate: write_file("client.pem", &client.certificate_pem),
                 private_key: write_file("client.key", &client.private_key_pem),
+                revoked: Default::default(),
             },
             server: ServerTls {
                 certificate: write_file("server.pem", &server.certificate_pem),
