@@ -290,3 +290,20 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{instance="a"}', value: 1 }
+
+  - name: a stopped or aborting task is named, and no other
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x10 }
+      - { series: 'onesum_ready{job="onesum", instance="a", task="de"}', values: 0x10 }
+      - { series: 'onesum_ready{job="onesum", instance="a", task="fr"}', values: 1x10 }
+      - { series: 'onesum_last_outcome_aborted{job="onesum", instance="a"}', values: 1x10 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 1x10 }
+      - { series: 'onesum_last_outcome_aborted{job="onesum", instance="a", task="fr"}', values: 1x10 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a", task="fr"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, task) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="OnesumTaskStopped", task="de"}', value: 1 }
+          - { labels: '{alertname="OnesumRoundAborted", task="fr"}', value: 1 }

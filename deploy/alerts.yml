@@ -1,4 +1,5 @@
-# Prometheus alert rules for a scrape job named onesum, with every aggregator of one task as a target.
+# Prometheus alert rules for a scrape job named onesum, with every aggregator of one deployment as a target.
+# An alert about a created task has the label `task`.
 # Thresholds suit 180-second rounds. docs/operations.md says what to do about each failure.
 
 groups:
@@ -11,19 +12,26 @@ groups:
         annotations:
           summary: No aggregator takes uploads, so the round is paused. /readyz gives the reason.
 
+      - alert: OnesumTaskStopped
+        expr: max by (task) (onesum_ready{job="onesum"}) == 0 and on () max(onesum_ready{job="onesum"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}No aggregator takes this task's uploads, although other tasks run. `onesum status` gives the reason."
+
       - alert: OnesumResultsLate
-        expr: max(onesum_unfinalized_rounds{job="onesum"}) > 0
+        expr: max by (task) (onesum_unfinalized_rounds{job="onesum"}) > 0
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: A closed round has no outcome. Intake stops after eight such rounds.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}A closed round has no outcome. Intake stops after eight such rounds."
 
       - alert: OnesumAwaitingConfirmation
-        expr: max(onesum_awaiting_confirmation{job="onesum"}) == 1 unless min(onesum_awaiting_model{job="onesum"}) == 1
+        expr: max by (task) (onesum_awaiting_confirmation{job="onesum"}) == 1 unless min by (task) (onesum_awaiting_model{job="onesum"}) == 1
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: Too few devices have confirmed the service since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}Too few devices have confirmed the service since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`."
 
       - alert: OnesumEnclaveQuorumLost
         expr: |
@@ -37,24 +45,24 @@ groups:
       # An idle task keeps its last outcome for as long as its open round awaits a model.
       - record: onesum:last_outcome_aborted:unless_idle
         expr: |
-          max(onesum_last_outcome_aborted{job="onesum"})
-            unless min(min_over_time(onesum_awaiting_model{job="onesum"}[5m])) == 1
+          max by (task) (onesum_last_outcome_aborted{job="onesum"})
+            unless min by (task) (min_over_time(onesum_awaiting_model{job="onesum"}[5m])) == 1
 
       - alert: OnesumRoundsAborting
         expr: onesum:last_outcome_aborted:unless_idle == 1
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: Consecutive rounds were aborted. `onesum status` gives the reasons.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}Consecutive rounds were aborted. `onesum status` gives the reasons."
 
       - alert: OnesumRoundAborted
         expr: onesum:last_outcome_aborted:unless_idle == 1
         labels: { severity: ticket }
         annotations:
-          summary: The latest round was aborted. `onesum status` gives the reason.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}The latest round was aborted. `onesum status` gives the reason."
 
       - alert: OnesumAggregatorUnavailable
-        expr: up{job="onesum"} == 0 or onesum_ready{job="onesum"} == 0
+        expr: up{job="onesum"} == 0 or max without (task) (onesum_ready{job="onesum"}) == 0
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -152,23 +160,23 @@ groups:
       # It is undefined unless the window has over 180 s of intake, and so every phase of a default round.
       - record: onesum:receipts_per_second:rate6m
         expr: |
-          sum(rate(onesum_committed_updates_total{job="onesum"}[6m]))
-            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.6)
+          sum by (task) (rate(onesum_committed_updates_total{job="onesum"}[6m]))
+            / (1 - avg by (task) (avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.6)
 
       - alert: OnesumReceiptRateLow
         expr: onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
         labels: { severity: page }
         annotations:
-          summary: Receipts are at under a quarter of the last hour's rate. If no other alert names a cause, check the load balancer and the devices' model.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}Receipts are at under a quarter of the last hour's rate. If no other alert names a cause, check the load balancer and the devices' model."
 
       - alert: OnesumMemberCountFalling
         expr: |
-          max(onesum_last_outcome_members{job="onesum"}) < 0.5 * max(avg_over_time(onesum_last_outcome_members{job="onesum"}[1h]))
-            unless min(min_over_time(onesum_awaiting_model{job="onesum"}[4m])) == 1
+          max by (task) (onesum_last_outcome_members{job="onesum"}) < 0.5 * max by (task) (avg_over_time(onesum_last_outcome_members{job="onesum"}[1h]))
+            unless min by (task) (min_over_time(onesum_awaiting_model{job="onesum"}[4m])) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The latest rounds had under half of the members of the last hour's.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}The latest rounds had under half of the members of the last hour's."
 
       - alert: OnesumReplicaJoined
         expr: max(onesum_log_epoch{job="onesum"}) > min(min_over_time(onesum_log_epoch{job="onesum"}[1h]))
@@ -184,20 +192,20 @@ groups:
           summary: The replicas have not signed a genesis, recovery or roster change. Start them, and run `onesum permit` on their hosts.
 
       - alert: OnesumUploadsRefused
-        expr: sum(rate(onesum_error_replies_total{job="onesum", code="overloaded"}[5m])) > 1
+        expr: sum by (task) (rate(onesum_error_replies_total{job="onesum", code="overloaded"}[5m])) > 1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Uploads are refused as overloaded. Unless another alert names a slow component, the aggregators lack memory, CPU or bandwidth.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}Uploads are refused as overloaded. Unless another alert names a slow component, the aggregators lack memory, CPU or bandwidth."
 
       - alert: OnesumUploadsInvalid
         expr: |
-          sum(rate(onesum_refused_uploads_total{job="onesum"}[10m]))
-            > 0.05 * sum(rate(onesum_committed_updates_total{job="onesum"}[10m]))
+          sum by (task) (rate(onesum_refused_uploads_total{job="onesum"}[10m]))
+            > 0.05 * sum by (task) (rate(onesum_committed_updates_total{job="onesum"}[10m]))
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: More than one upload in twenty fails validation. `onesum suspects --isolated` lists the devices.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}More than one upload in twenty fails validation. `onesum suspects --isolated` lists the devices."
 
       - alert: OnesumReplicaRepliesFaulty
         expr: sum by (replica) (increase(onesum_faulty_validation_replies_total{job="onesum"}[1h])) > 0
@@ -206,18 +214,18 @@ groups:
           summary: "Enclave replica {{ $labels.replica }} contradicted the others about an upload. Check its host."
 
       - alert: OnesumReceiptsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(onesum_receipt_seconds_bucket{job="onesum"}[5m]))) > 5
+        expr: histogram_quantile(0.99, sum by (task, le) (rate(onesum_receipt_seconds_bucket{job="onesum"}[5m]))) > 5
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: One receipt in a hundred takes over 5 s. Unless another alert names a slow component, the aggregators lack CPU or bandwidth.
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}One receipt in a hundred takes over 5 s. Unless another alert names a slow component, the aggregators lack CPU or bandwidth."
 
       - alert: OnesumStepFailing
-        expr: sum by (instance, step) (rate(onesum_step_failures_total{job="onesum"}[2m])) > 0
+        expr: sum by (instance, task, step) (rate(onesum_step_failures_total{job="onesum"}[2m])) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The step {{ $labels.step }} keeps failing at {{ $labels.instance }}. Its log has the cause."
+          summary: "{{ with $labels.task }}Task {{ . }}: {{ end }}The step {{ $labels.step }} keeps failing at {{ $labels.instance }}. Its log has the cause."
 
       - alert: OnesumEnrolmentKeyExpiring
         expr: onesum_enrolment_key_expiry_timestamp_seconds{job="onesum-enrolment"} - time() < 30 * 86400

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{
-    OWNER_THRESHOLD, Policy, Roster, RoundNumber, SignedPolicy, SigningKey, Trust, Vote,
-};
+use onesum_protocol::{OWNER_THRESHOLD, Policy, Roster, SignedPolicy, SigningKey, Trust, Vote};
 use onesum_quorum::LinkRequest;
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, run_transaction};
@@ -67,18 +65,18 @@ impl VerifiedLedger<'_> {
     }
 
     /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
-    /// `edit` also gets the open round. It changes nothing if the current owners have signed the same policy.
+    /// It changes nothing if the current owners have signed the same policy.
     pub async fn change_policy(
         &self,
         owner_keys: [&SigningKey; OWNER_THRESHOLD],
-        edit: impl FnOnce(&mut Policy, RoundNumber),
+        edit: impl FnOnce(&mut Policy),
     ) -> Result<Trust> {
         let (marks, mut state) = (&self.marks, self.marks.quorum.fetch_state().await?);
         let trust = state
             .to_trust(marks.trust.file())
             .map_err(StateError::from)?;
-        let open_round = self.read_head().await?.open_round();
-        let signed = sign_policy(&trust, owner_keys, |policy| edit(policy, open_round))?;
+
+        let signed = sign_policy(&trust, owner_keys, edit)?;
         let renumbered = Policy {
             version: trust.policy_version(),
             ..signed.policy.clone()

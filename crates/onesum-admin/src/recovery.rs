@@ -143,6 +143,11 @@ impl Admin {
                     .map(|request| request.to_proposal().recovery_count),
             )
             .chain([count_witnessed_recoveries(&witness)])
+            .chain(
+                (self.read_created_heads().await?.iter())
+                    .filter_map(Head::merge_witnesses)
+                    .map(|witness| count_witnessed_recoveries(&witness)),
+            )
             .fold(head.trust.task.recovery_count(), u32::max);
         let absent_indexes = Vec::from_iter(BTreeSet::from_iter(absent_indexes.iter().copied()));
         let replica_set =

@@ -48,7 +48,21 @@ impl VerifiedLedger<'_> {
         Err(StateError::LedgerContended.into())
     }
 
-    /// States that no replica's disk was reverted, so that decisions need not wait for uploads.
+    /// Like [`Self::confirm_replicas`], for the first task and every other that has not ended.
+    pub async fn confirm_all_tasks(&self) -> Result<()> {
+        self.confirm_replicas().await?;
+        let records = onesum_state::catalogue::read_records(self.admin.get_ledger()).await?;
+        for record in records
+            .values()
+            .filter(|record| !record.has_ended && !record.is_first_task())
+        {
+            let task = self.admin.connect_task(record).await?;
+            task.verify_ledger().await?.confirm_replicas().await?;
+        }
+        Ok(())
+    }
+
+    /// States that no replica's disk was reverted, so that this task's decisions need not wait for uploads.
     pub async fn confirm_replicas(&self) -> Result<()> {
         let quorum = &self.marks.quorum;
         let states = quorum.fetch_replica_states(quorum.quorum_size()).await?;

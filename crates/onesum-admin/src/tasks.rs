@@ -1,7 +1,11 @@
 //! An operator's connection to each created task. It has the commands of the first task's connection.
 
-use onesum_protocol::FIRST_TASK_NAME;
+use std::collections::BTreeMap;
+
+use onesum_protocol::{FIRST_TASK_NAME, RoundNumber, TaskId};
+use onesum_state::StateError;
 use onesum_state::catalogue::{TaskRecord, find_record, import_records, open_task, read_records};
+use onesum_state::ledger::{Head, LedgerTrust, TaskLedger};
 
 use crate::error::{AdminError, Result};
 use crate::{Admin, VerifiedLedger};
@@ -15,6 +19,27 @@ impl Admin {
     /// Whether this is a created task that has ended, so that the replicas may have deleted its ledger mark.
     pub(crate) fn has_ended(&self) -> bool {
         self.record.as_ref().is_some_and(|record| record.has_ended)
+    }
+
+    /// Reads the head of each created task that has one. It skips a task whose records are damaged.
+    pub(crate) async fn read_created_heads(&self) -> Result<Vec<Head>> {
+        let mut heads = Vec::new();
+        let records = read_records(self.get_ledger()).await?;
+        for record in records.values().filter(|record| !record.is_first_task()) {
+            let trust = record.derive_trust(&self.trust)?;
+            let ledger = TaskLedger::new(self.dependencies.ledger.clone(), trust.task.id());
+            match Head::read(&ledger, &LedgerTrust::new(trust)).await {
+                Err(StateError::Ledger(error)) => return Err(error.into()),
+                head => heads.extend(head.ok().flatten()),
+            }
+        }
+        Ok(heads)
+    }
+
+    /// Whether a witness has halted a created task, which only a recovery continues.
+    pub async fn has_halted_task(&self) -> Result<bool> {
+        Ok((self.read_created_heads().await?.iter())
+            .any(|head| head.rollback.is_some() && !head.has_ended()))
     }
 
     /// Connects to the task of `record`, and gives it its head if no aggregator has. `self` is the first task's.
@@ -63,6 +88,24 @@ impl VerifiedLedger<'_> {
             Some(record) => record.derive_trust(&trust)?.task,
             None => trust.task.clone(),
         })
+    }
+
+    /// Returns the open round of every task, including those that have ended.
+    pub async fn list_open_rounds(&self) -> Result<BTreeMap<TaskId, RoundNumber>> {
+        let state = self.marks.quorum.fetch_state().await?;
+        let records = read_records(self.admin.get_ledger()).await?;
+        let ended =
+            (records.iter()).filter_map(|(&task_id, record)| Some((task_id, record.last_round?)));
+        let live = (state.state().tasks.iter()).map(|(&task_id, task)| (task_id, task.next_round));
+        let mut heads = self.admin.read_created_heads().await?;
+        heads.push(self.read_head().await?);
+        let open = (heads.iter()).map(|head| (head.trust.task.id(), head.open_round()));
+        let mut rounds = BTreeMap::new();
+        for (task_id, round) in ended.chain(live).chain(open) {
+            let latest = rounds.entry(task_id).or_insert(round);
+            *latest = round.max(*latest);
+        }
+        Ok(rounds)
     }
 
     /// Lists every created task that the ledger or the stores have, and gives each the record that it lacks.

@@ -15,18 +15,22 @@ const LATENCY_BUCKETS_SECONDS: [f64; 12] = [
 ];
 
 /// The background steps that are retried after a failure.
-const STEPS: [&str; 13] = [
+const STEPS: [&str; 17] = [
     "add",
     "announce",
     "append",
+    "catalogue",
     "checkpoint",
+    "delete task",
     "finalize",
     "maintain",
     "reconcile",
     "request",
+    "retire",
     "revocations",
     "schedule",
     "scrub",
+    "start task",
     "store",
     "validate",
 ];

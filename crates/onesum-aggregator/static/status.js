@@ -51,9 +51,29 @@ function renderOpenRound(round) {
   setContent(getElement("duration-label"), formatSeconds(round.duration_ms));
 }
 
+/** Lists the tasks if there are several. Each name links to the page of that task. */
+function renderTasks(tasks) {
+  getElement("task-list").hidden = tasks.length < 2;
+  const describeActivity = (task) => {
+    if (task.is_awaiting_confirmation) return "awaits a confirmation";
+    return task.open_round?.is_awaiting_model ? "awaits its model" : task.state;
+  };
+  renderTable("tasks", tasks.map((task) => [
+    "",
+    describeState(task.unready_reason, describeActivity(task)),
+    task.open_round?.round ?? "–",
+    task.open_round ? formatNumber(task.open_round.member_count) : "–",
+  ]));
+  tasks.forEach((task, index) => {
+    const link = { href: `?${new URLSearchParams({ task: task.name })}`, textContent: task.name };
+    getElement("tasks").rows[index].cells[0].append(Object.assign(document.createElement("a"), link));
+  });
+}
+
 function renderStatus(status) {
-  setContent(getElement("node"), `${status.node} · version ${status.version} · task ${status.task_digest.slice(0, 12)}`);
-  setContent(getElement("readiness"), describeState(status.unready_reason, "Taking uploads"));
+  setContent(getElement("node"), `${status.node} · version ${status.version} · task ${status.task} (${status.task_digest.slice(0, 12)})`);
+  setContent(getElement("readiness"), describeState(status.unready_reason, status.open_round ? "Taking uploads" : "The task is retired"));
+  renderTasks(status.tasks);
   setContent(getElement("dimension"), formatNumber(status.dimension));
   if (status.open_round) {
     renderOpenRound(status.open_round);
@@ -88,8 +108,14 @@ function renderStatus(status) {
 async function refreshStatus() {
   let isStale = false;
   try {
-    const response = await fetch("v1/status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    renderStatus(await response.json());
+    const response = await fetch(`v1/status${location.search}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const reply = await response.json();
+    isStale = !response.ok;
+    if (isStale) {
+      setContent(getElement("readiness"), describeState(reply.detail));
+    } else {
+      renderStatus(reply);
+    }
   } catch {
     isStale = true;
     setContent(getElement("readiness"), describeState("The aggregator is not responding"));

@@ -17,7 +17,7 @@ impl Deployment {
         options: &LinkOptions<'_>,
     ) -> Result<(), ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
-        let edit_policy = |policy: &mut Policy, _| match policy
+        let edit_policy = |policy: &mut Policy| match policy
             .delegates
             .iter_mut()
             .find(|held| held.key == delegate.key)
@@ -35,7 +35,7 @@ impl Deployment {
         options: &LinkOptions<'_>,
     ) -> Result<(), ClusterError> {
         let (session, mut is_listed) = (self.connect_replicas(options, &[]).await?, false);
-        let edit_policy = |policy: &mut Policy, _| {
+        let edit_policy = |policy: &mut Policy| {
             is_listed = policy
                 .delegates
                 .extract_if(.., |held| held.key == key)

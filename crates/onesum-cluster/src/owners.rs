@@ -34,7 +34,7 @@ impl Deployment {
         // A policy of the new owners outranks any that the old keys could still sign.
         let ledger = session.admin.verify_ledger().await?;
         ledger
-            .change_policy([&new_keys[0], &new_keys[1]], |_, _| ())
+            .change_policy([&new_keys[0], &new_keys[1]], |_| ())
             .await?;
         for (path, key) in paths.iter().zip(&new_keys) {
             files::replace_files(slice::from_ref(path), &key.to_file_bytes(), Mode::Secret)?;

@@ -65,9 +65,7 @@ impl Deployment {
             }
         }
         let session = self.connect_replicas(options, &[]).await?;
-        let trust = session
-            .change_policy(|policy, _| edit_policy(policy))
-            .await?;
+        let trust = session.change_policy(|policy| edit_policy(policy)).await?;
         let store_urls = list_store_urls(&session.admin.verify_ledger().await?.fetch_map().await?);
         let failures = self
             .deliver_chain(&access, &trust.task.to_chain(), &store_urls)

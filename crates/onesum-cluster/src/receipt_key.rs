@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_protocol::{Policy, RoundNumber, SigningKey};
+use onesum_protocol::{Policy, SigningKey};
 
 use crate::files::{self, Mode, replace_files};
 use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
@@ -20,7 +20,7 @@ impl Deployment {
     ) -> Result<Vec<PathBuf>, ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
         let key = self.generate_staged_key()?.public_key();
-        let add_key = |policy: &mut Policy, _| policy.add_receipt_key(key);
+        let add_key = |policy: &mut Policy| policy.add_receipt_key(key);
         session.change_policy(add_key).await?;
         self.list_staged_key()
     }
@@ -62,21 +62,21 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// Makes the open round the last in which receipts count of the keys before the active one. Devices then
+    /// Makes each task's open round the last in which receipts count of the keys before the active one. Devices then
     /// refuse an aggregator that has not restarted since the activation.
     pub async fn retire_receipt_keys(&self, options: &LinkOptions<'_>) -> Result<(), ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
         let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
-        let (active_key, task_id) = (
-            files::read_key(&active_path)?.public_key(),
-            self.trust.task.id(),
-        );
-        let retire_keys = |policy: &mut Policy, open_round: RoundNumber| {
+        let active_key = files::read_key(&active_path)?.public_key();
+        let open_rounds = session
+            .admin
+            .verify_ledger()
+            .await?
+            .list_open_rounds()
+            .await?;
+        let retire_keys = |policy: &mut Policy| {
             policy.add_receipt_key(active_key);
-            for earlier in (policy.receipt_keys.iter_mut()).take_while(|one| one.key != active_key)
-            {
-                (earlier.last_rounds).get_or_insert_with(|| [(task_id, open_round)].into());
-            }
+            policy.retire_receipt_keys(active_key, &open_rounds);
         };
         session.change_policy(retire_keys).await.map(drop)
     }

@@ -74,7 +74,8 @@ impl Deployment {
         let started = self.start_stopped_replicas(program, absent_indexes, access)?;
         let admin = Admin::connect(access).await?;
         // A firewall, or a changed `listen` or certificate, hides an aggregator from the probes.
-        if !options.is_forced && admin.is_clock_running().await? {
+        if !options.is_forced && !admin.has_halted_task().await? && admin.is_clock_running().await?
+        {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
         let inspection = (self.inspect_replicas(&admin, access, &started, absent_indexes)).await?;
@@ -207,11 +208,16 @@ impl Deployment {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
         for placement in self.spec.topology.select_nodes(Role::Aggregator) {
             let node = self.spec.describe_node(placement)?;
-            if prober.probe_aggregator(&node).await.is_ok() {
+            let status = prober.fetch_status(&node).await;
+            let has_halted_task = status
+                .iter()
+                .flat_map(|status| &status.tasks)
+                .any(|task| task.is_halted);
+            if !has_halted_task && prober.probe_aggregator(&node).await.is_ok() {
                 return Err(ClusterError::NotHalted(node.name));
             }
             // A new epoch would erase the replicas' evidence of what the ledger has lost.
-            if (prober.fetch_status(&node).await).is_some_and(|status| status.has_ledger_mismatch) {
+            if status.is_some_and(|status| status.has_ledger_mismatch) {
                 return Err(ClusterError::RestoreRequired(node.name));
             }
         }

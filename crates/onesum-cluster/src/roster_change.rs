@@ -7,9 +7,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_admin::{Admin, AdminError};
 use onesum_fs::ignore_not_found;
-use onesum_protocol::{
-    Document, EpochChain, OWNER_THRESHOLD, Policy, Roster, RoundNumber, SigningKey, Trust,
-};
+use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Policy, Roster, SigningKey, Trust};
 use onesum_quorum::LinkRequest;
 
 use crate::files::{self, Mode};
@@ -74,10 +72,10 @@ pub(crate) struct ReplicaSession {
 }
 
 impl ReplicaSession {
-    /// Returns the trust with the policy that `edit` makes of the current one. `edit` also gets the open round.
+    /// Returns the trust with the policy that `edit` makes of the current one.
     pub async fn change_policy(
         &self,
-        edit: impl FnOnce(&mut Policy, RoundNumber),
+        edit: impl FnOnce(&mut Policy),
     ) -> Result<Trust, ClusterError> {
         let ledger = self.admin.verify_ledger().await?;
         Ok(ledger

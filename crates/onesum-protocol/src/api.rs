@@ -41,7 +41,7 @@ pub const ASSIGNMENT_HEADER: &str = "onesum-assignment";
 /// The longest that an outcome request waits, whatever its `wait_ms` query parameter says.
 pub const MAX_WAIT_MS: u64 = 20_000;
 
-/// `GET` returns [`Status`].
+/// `GET` returns the [`Status`] of the first task, or with the query `task=NAME` of another that has not ended.
 pub const STATUS_PATH: &str = "/v1/status";
 
 /// What precedes the [`UrlKey`](crate::UrlKey) segment in a task's paths.
@@ -232,8 +232,14 @@ pub struct Status {
     pub node: String,
     /// The aggregator's release.
     pub version: String,
-    /// The trust file's task.
+    /// The id of the task that the rounds and `unready_reason` describe.
     pub task_digest: Digest,
+    /// That task's name.
+    #[serde(default)]
+    pub task: String,
+    /// The first task, and then each other that this aggregator runs, by name.
+    #[serde(default)]
+    pub tasks: Vec<TaskStatus>,
     /// The number of epochs after the trust file's task.
     #[serde(default)]
     pub epoch: u64,
@@ -270,6 +276,40 @@ pub struct Status {
     /// The members of the ledger's etcd cluster. SQLite has none.
     #[serde(default)]
     pub ledger_members: Vec<StoreStatus>,
+}
+
+/// One task in a [`Status`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// The task's name.
+    pub name: String,
+    /// Whether it is retired.
+    pub state: crate::catalogue::TaskPhase,
+    /// Why the aggregator cannot serve it, or `None` if it is ready.
+    pub unready_reason: Option<String>,
+    /// Whether a witness has halted it until a recovery.
+    pub is_halted: bool,
+    /// Whether its results wait for a confirmation of the replicas' states.
+    pub is_awaiting_confirmation: bool,
+    /// The round that takes uploads, without its `member_history`.
+    pub open_round: Option<OpenRoundStatus>,
+    /// The number of closed rounds without an outcome.
+    pub unfinalized_round_count: u64,
+}
+
+impl TaskStatus {
+    /// Says what the task is doing.
+    pub fn describe_activity(&self) -> &str {
+        use crate::catalogue::TaskPhase;
+        match (&self.unready_reason, self.state) {
+            (Some(reason), _) => reason,
+            _ if self.is_awaiting_confirmation => "awaits a confirmation",
+            (_, TaskPhase::Active) if self.open_round.iter().any(|open| open.is_awaiting_model) => {
+                "awaits its model"
+            }
+            (_, state) => state.into(),
+        }
+    }
 }
 
 /// The open round in a [`Status`].

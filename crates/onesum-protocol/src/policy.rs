@@ -31,6 +31,30 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// Makes `last_rounds` the last in which receipts count of the keys before `active_key`, unless they are retired.
+    ///
+    /// Each key then lists every task. So that a policy never outgrows [`MAX_POLICY_BYTES`], the receipts of the
+    /// oldest retired keys stop counting in any round once the keys take half of that.
+    pub fn retire_receipt_keys(
+        &mut self,
+        active_key: PublicKey,
+        last_rounds: &BTreeMap<TaskId, RoundNumber>,
+    ) {
+        let earlier_count = (self.receipt_keys.iter())
+            .take_while(|one| one.key != active_key)
+            .count();
+        for earlier in &mut self.receipt_keys[..earlier_count] {
+            earlier
+                .last_rounds
+                .get_or_insert_with(|| last_rounds.clone());
+        }
+        for index in 0..earlier_count.saturating_sub(1) {
+            if encode(&self.receipt_keys).len() > MAX_POLICY_BYTES / 2 {
+                self.receipt_keys[index].last_rounds = Some(BTreeMap::new());
+            }
+        }
+    }
+
     /// Appends `key` to `receipt_keys`, unless it is there.
     pub fn add_receipt_key(&mut self, key: PublicKey) {
         if self.receipt_keys.iter().all(|one| one.key != key) {

@@ -16,7 +16,10 @@ use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointStore, ClusterMap, CommitStatus, Ledger, Transaction,
 };
 
-use crate::blobs::{BATCHES, CATALOGUE, CHECKPOINTS, SCHEMAS, build_outcome_directory};
+use crate::blobs::{
+    BATCHES, CATALOGUE, CHECKPOINTS, RESULTS, SCHEMAS, build_outcome_directory, needs_repair,
+};
+use crate::certificates::find_latest_certificate;
 use crate::error::{Result, StateError};
 use crate::ledger::{Head, Versioned, keys, open_later_task, select_settings};
 
@@ -226,15 +229,22 @@ pub async fn read_records(ledger: &dyn Ledger) -> Result<TaskRecords> {
         .collect())
 }
 
+/// Writes `record` to the first task's `blobs`, or to those of a backup.
+pub async fn archive_record(blobs: &BlobStore, record: &TaskRecord) -> Result<BlobName> {
+    Ok(blobs
+        .put(&record.build_directory(), record.to_bytes().into())
+        .await?)
+}
+
 /// Writes `record` to the first task's `blobs` and then to `ledger`, unless that has it or a later one.
 pub async fn store_record(
     ledger: &dyn Ledger,
     blobs: &BlobStore,
     record: &TaskRecord,
 ) -> Result<()> {
-    let (task_id, directory) = (record.compute_id(), record.build_directory());
+    let task_id = record.compute_id();
     let key = format!("{}{task_id}", keys::CATALOGUE_PREFIX);
-    blobs.put(&directory, record.to_bytes().into()).await?;
+    archive_record(blobs, record).await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let stored = ledger.get(&key).await?;
         let held = (stored.as_ref()).and_then(|held| TaskRecord::from_bytes(&held.value).ok());
@@ -303,16 +313,22 @@ pub async fn open_task(
     record: &TaskRecord,
 ) -> Result<Option<Head>> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let Some(head) = open_later_task(ledger, trust, record).await? else {
+        let Some(head) = open_later_task(ledger, trust, record.round_settings).await? else {
             return Ok(None);
         };
         blobs.stores().apply_map(&head.map.value)?;
+        // The log deleted the task while no record here followed it, so only the stores have its outcomes.
+        let stored = match record.has_ended && record.last_outcome.is_none() {
+            true => find_latest_certificate(blobs, &head.trust.task, head.pending_round()).await?,
+            false => None,
+        };
+        let stored = stored.filter(|last| last.verify(&head.trust.task).is_ok());
         let transaction = match record.last_round {
             _ if !record.has_ended => None,
             Some(last_round) if head.last_round.is_none() => {
                 Some(head.build_retirement(last_round))
             }
-            _ => head.build_end(record.last_outcome.as_ref()),
+            _ => head.build_end(record.last_outcome.as_ref().or(stored.as_ref())),
         };
         let Some(transaction) = transaction else {
             return Ok(Some(head));
@@ -323,13 +339,14 @@ pub async fn open_task(
     Err(StateError::LedgerContended)
 }
 
-/// Archives the last outcome of an ended task, and deletes the blobs that only its rounds needed. The log
+/// Archives the last outcome of an ended task, and deletes its checkpoints and expired results. The log
 /// may then delete the task. `head` is the result of [`open_task`].
 pub async fn archive_task(blobs: &BlobStore, head: &Head, record: &TaskRecord) -> Result<()> {
     archive_last_outcomes(blobs, head, record).await?;
     let store = CheckpointStore::new(blobs.stores().clone());
-    for directory in [CHECKPOINTS, BATCHES] {
-        if let Err(error) = store.delete_where(directory, |_| true).await {
+    for directory in [CHECKPOINTS, BATCHES, RESULTS] {
+        let is_obsolete = |name: &_| directory != RESULTS || !needs_repair(head, name);
+        if let Err(error) = store.delete_where(directory, is_obsolete).await {
             tracing::debug!(%error, directory, "a store keeps blobs of an ended task");
         }
     }

@@ -96,7 +96,7 @@ enum Command {
     /// Permit the abort of a round whose checkpoints are lost
     Abort(commands::abort::Arguments),
     /// Confirm that no replica's disk was reverted, so that results need not wait after a reboot
-    Confirm(commands::node::Arguments),
+    Confirm(commands::confirm::Arguments),
     /// Restore the missing copies of blobs
     Repair(commands::repair::Arguments),
     /// Copy the cluster map, certificates, results and revocations to a directory

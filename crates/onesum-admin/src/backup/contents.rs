@@ -29,6 +29,8 @@ pub struct BackupReport {
     pub incomplete_rounds: Vec<Range<RoundNumber>>,
     /// Those of which every store had lost that file when the backup was written.
     pub lost_rounds: Vec<Range<RoundNumber>>,
+    /// The name of each created task, with its own report or the reason for which it has none.
+    pub tasks: Vec<(String, Result<BackupReport, String>)>,
 }
 
 /// What the destination of a copy holds. Each blob has been checked against its digest.
@@ -148,6 +150,7 @@ impl Contents {
             unreadable,
             incomplete_rounds: group_rounds(incomplete_rounds),
             lost_rounds: group_rounds(lost_rounds),
+            tasks: Vec::new(),
         }
     }
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use onesum_fs::{create_durable_directory, ignore_not_found, replace_file};
 use onesum_protocol::{Task, v1};
-use onesum_state::blobs::{OUTCOMES, RESULTS, build_outcome_group_directory};
+use onesum_state::blobs::{CATALOGUE, OUTCOMES, RESULTS, build_outcome_group_directory};
+use onesum_state::catalogue::TaskRecord;
+use onesum_state::ledger::build_task_prefix;
 use onesum_storage::{BlobName, BlobStore};
 
 use super::manifest::BackupManifest;
@@ -28,6 +30,15 @@ impl BackupDirectory {
             path: path.to_owned(),
             blobs: BlobStore::open_directory(&path.join(BLOB_DIRECTORY)),
         }
+    }
+
+    /// Opens the backup of a created task inside this one.
+    pub fn open_task(&self, record: &TaskRecord) -> Self {
+        Self::open(&self.path.join(build_task_prefix(record.compute_id())))
+    }
+
+    pub fn exists(&self) -> bool {
+        self.path.exists()
     }
 
     /// Creates the directory, and excludes other writers until the result is dropped.
@@ -79,6 +90,7 @@ impl BackupDirectory {
     /// Lists the blobs that have a file. An interrupted backup leaves more than its manifest names.
     pub async fn list_blobs(&self) -> Result<BTreeSet<BlobName>> {
         let mut names = BTreeSet::from_iter(self.blobs.list(RESULTS).await?);
+        names.extend(self.blobs.list(CATALOGUE).await?);
         let groups = ignore_not_found(fs::read_dir(self.path.join(BLOB_DIRECTORY).join(OUTCOMES)));
         let groups = groups.map_err(|error| self.describe_error(error))?;
         for entry in groups.into_iter().flatten() {

@@ -125,8 +125,12 @@ impl BackupManifest {
     pub(super) fn apply_ledger_retention(&mut self, task: &Task, head: &Head) {
         let retention = &mut self.retention;
         if retention.retained_rounds.is_none() {
-            retention.retained_rounds = Some(head.map.value.task.retained_rounds);
-            *retention = retention.advance_to(task, self.pending_round);
+            retention.retained_rounds = Some(head.settings.retained_rounds);
+            let end = match head.last_round {
+                Some(_) => self.pending_round.min(head.find_retention_end()),
+                None => self.pending_round,
+            };
+            *retention = retention.advance_to(task, end);
         }
         retention.first_retained_round =
             (retention.first_retained_round).max(head.retention.first_retained_round);

@@ -108,11 +108,14 @@ impl Admin {
             // The plan of that format lacks any later `onesum configure`.
             let configured = saved_map
                 .filter(|saved| {
-                    own.version == 1 && own_saved_map.is_none() && saved.task != own.task
+                    own.version == 1
+                        && own_saved_map.is_none()
+                        && (saved.task != own.task || !saved.created_tasks.is_empty())
                 })
                 .map(|saved| ClusterMap {
                     version: 2,
                     task: saved.task,
+                    created_tasks: saved.created_tasks.clone(),
                     ..own.clone()
                 });
             let map = marked

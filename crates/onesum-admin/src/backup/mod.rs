@@ -2,7 +2,8 @@
 //!
 //! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the results
 //! and the published models as blobs, and the cluster map, the log's state and the ledger's lasting records in a manifest. It holds no
-//! secret and no update.
+//! secret and no update. Each created task has a subdirectory of the same form, without the records that all tasks share.
+//! The catalogue's records and schemas are blobs of the first task.
 
 mod contents;
 mod directory;

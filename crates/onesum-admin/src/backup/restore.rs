@@ -7,8 +7,9 @@ use onesum_protocol::{ModelDigest, RoundNumber, Witness};
 use onesum_quorum::VerifiedState;
 use onesum_state::StateError;
 use onesum_state::blobs::build_model_directory;
+use onesum_state::catalogue::{TaskRecord, import_records};
 use onesum_state::certificates::read_latest_certificate;
-use onesum_state::ledger::{Head, build_witness, run_transaction};
+use onesum_state::ledger::{Head, LedgerTrust, build_witness, run_transaction};
 use onesum_state::recovery::{
     LedgerMarks, read_archived_states, record_log_state, store_log_state,
 };
@@ -90,7 +91,9 @@ impl Admin {
             }
             let report = match &mut backup {
                 Some((directory, manifest)) => {
-                    Some(self.restore_blobs(&marks, directory, manifest).await?)
+                    let mut report = self.restore_blobs(&marks, directory, manifest).await?;
+                    report.tasks = self.restore_created_tasks(directory).await?;
+                    Some(report)
                 }
                 None => None,
             };
@@ -152,6 +155,59 @@ impl Admin {
         Ok(contents.build_report(if is_earlier { task } else { &saved_task }, manifest))
     }
 
+    /// The stores now have the backup's records. A task that the backup lacks has no report.
+    async fn restore_created_tasks(
+        &self,
+        backup: &BackupDirectory,
+    ) -> Result<Vec<(String, Result<BackupReport, String>)>> {
+        let (records, mut reports) = (
+            import_records(self.get_ledger(), self.get_blobs()).await?,
+            Vec::new(),
+        );
+        for record in records.values().filter(|record| !record.is_first_task()) {
+            let directory = backup.open_task(record);
+            if directory.exists() {
+                let result = self.restore_task(&directory, record).await;
+                reports.push((
+                    record.name().into(),
+                    result.map_err(|error| error.to_string()),
+                ));
+            }
+        }
+        Ok(reports)
+    }
+
+    /// Copies the blobs of a created task. Its start compares those certificates with the replicas.
+    async fn restore_task(
+        &self,
+        directory: &BackupDirectory,
+        record: &TaskRecord,
+    ) -> Result<BackupReport> {
+        let trust = record.derive_trust(&self.trust)?;
+        let mut manifest = directory.read_manifest(&trust.task)?;
+        let (task, head) = (
+            trust.with_epochs(&manifest.epochs)?.task,
+            self.read_head().await?,
+        );
+        manifest.drop_forked_retention(&head.trust.task);
+        let blobs = self.dependencies.for_task(&trust).blobs;
+        blobs.stores().apply_map(&head.map.value)?;
+        blobs.stores().skip_silent_stores();
+        let mut names = directory.list_blobs().await?;
+        names.extend(manifest.blobs.iter().cloned());
+        names.retain(|name| !manifest.is_expired(name));
+        let contents = copy_blobs(&directory.blobs, &blobs, names, async |_| Ok(false)).await?;
+        // Without a link, the task cannot have a head yet.
+        if let Some(boundary) = manifest.retention.first_retained_round
+            && head.links.has_epoch_link()
+            && record.derive_trust(&head.trust).is_ok()
+        {
+            let admin = self.connect_task(record).await?;
+            raise_retention(admin.get_ledger(), &admin.open_trust(), Some(boundary)).await?;
+        }
+        Ok(contents.build_report(&task, &manifest))
+    }
+
     async fn list_missing_models(
         &self,
         marks: &LedgerMarks,
@@ -191,11 +247,7 @@ async fn restore_records(
         .iter()
         .map(|marked| marked.first_retained_round);
     let boundary = marked_rounds.fold(manifest.retention.first_retained_round, Ord::max);
-    let plan_raise = |head: Arc<Head>| async move {
-        let lost = boundary.filter(|&round| Some(round) > head.retention.first_retained_round);
-        Ok::<_, AdminError>(lost.map(|round| head.build_retention_raise(round)))
-    };
-    run_transaction(&*marks.ledger, &marks.trust, plan_raise).await?;
+    raise_retention(&*marks.ledger, &marks.trust, boundary).await?;
     merge_revocations(
         marks,
         &register.summaries,
@@ -203,4 +255,16 @@ async fn restore_records(
         &manifest.commands,
     )
     .await
+}
+
+async fn raise_retention(
+    ledger: &dyn onesum_storage::Ledger,
+    trust: &LedgerTrust,
+    boundary: Option<RoundNumber>,
+) -> Result<()> {
+    let plan_raise = |head: Arc<Head>| async move {
+        let lost = boundary.filter(|&round| Some(round) > head.retention.first_retained_round);
+        Ok::<_, AdminError>(lost.map(|round| head.build_retention_raise(round)))
+    };
+    run_transaction(ledger, trust, plan_raise).await.map(drop)
 }

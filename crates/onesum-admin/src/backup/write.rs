@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use onesum_protocol::Document;
-use onesum_state::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
+use onesum_state::blobs::{RESULTS, SCHEMAS, build_outcome_directory, list_archive_directories};
+use onesum_state::catalogue::{archive_record, read_records};
 use onesum_state::ledger::{Decisions, read_decisions};
 use onesum_state::recovery::record_log_state;
 use onesum_storage::ClusterMap;
@@ -31,10 +32,36 @@ impl VerifiedLedger<'_> {
         directory: &Path,
         retention: ResultRetention,
     ) -> Result<BackupReport> {
-        let (backup, blobs) = (BackupDirectory::open(directory), self.admin.get_blobs());
+        let backup = BackupDirectory::open(directory);
         let _lock = backup.acquire_lock()?;
-        let mut manifest = self.build_manifest(&backup).await?;
-        let task = &self.get_task();
+        let records = self.list_created_tasks().await?;
+        let mut report = self.write_task(&backup, retention).await?;
+        // One task's failure must leave no other without a backup.
+        for record in records {
+            let write = async {
+                let (task, backup) = (
+                    self.admin.connect_task(&record).await?,
+                    backup.open_task(&record),
+                );
+                let _lock = backup.acquire_lock()?;
+                task.verify_ledger()
+                    .await?
+                    .write_task(&backup, retention)
+                    .await
+            };
+            let result = write.await.map_err(|error| error.to_string());
+            report.tasks.push((record.name().into(), result));
+        }
+        Ok(report)
+    }
+
+    async fn write_task(
+        &self,
+        backup: &BackupDirectory,
+        retention: ResultRetention,
+    ) -> Result<BackupReport> {
+        let mut manifest = self.build_manifest(backup).await?;
+        let (task, blobs) = (&self.get_task(), self.admin.get_blobs());
 
         if let Some(certificate) = &manifest.last_certificate {
             // The latest certificate reaches the stores only some time after the ledger.
@@ -42,7 +69,15 @@ impl VerifiedLedger<'_> {
             let content = certificate.to_bytes().into();
             backup.blobs.put(&round_directory, content).await?;
         }
+        let mut schemas = Vec::new();
+        if self.admin.record.is_none() {
+            for record in read_records(self.admin.get_ledger()).await?.values() {
+                archive_record(&backup.blobs, record).await?;
+            }
+            schemas = blobs.list(SCHEMAS).await?;
+        }
         let mut names = backup.list_blobs().await?;
+        names.extend(schemas);
         names.append(&mut manifest.blobs);
         names.retain(|name| !manifest.is_expired(name));
         let mut is_listing_complete = true;
@@ -82,9 +117,16 @@ impl VerifiedLedger<'_> {
     /// Returns the manifest of `backup` with the ledger's current records.
     async fn build_manifest(&self, backup: &BackupDirectory) -> Result<BackupManifest> {
         let (head, marks) = (self.fetch_head().await?, &self.marks);
-        // Fetched after the head, so that it has that head's outcome.
-        let log_state = marks.quorum.fetch_state().await?;
-        record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
+        let mut shared = BackupManifest::new(head.trust.task.root().digest());
+        if self.admin.record.is_none() {
+            // Fetched after the head, so that it has that head's outcome.
+            shared.log_state = Some(marks.quorum.fetch_state().await?.certified().clone());
+            record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
+            // Read after the head, so that it includes every command that the head counts.
+            shared.decisions = read_decisions(&*marks.ledger).await?;
+            shared.commands = head.get_lineage().commands;
+            shared.map = Some(ClusterMap::clone(&head.map.value));
+        }
         let task = &self.get_task();
         let task_digest = task.root().digest();
         let previous = backup.find_manifest(task)?;
@@ -92,18 +134,14 @@ impl VerifiedLedger<'_> {
         previous.drop_forked_retention(task);
         let mut manifest = BackupManifest {
             pending_round: head.pending_round(),
-            // Read after the head, so that it includes every command that the head counts.
-            decisions: read_decisions(&*self.marks.ledger).await?,
-            commands: head.get_lineage().commands,
             epochs: task.to_chain(),
-            log_state: Some(log_state.certified().clone()),
+
             last_certificate: head.last_certificate().cloned(),
-            map: Some(ClusterMap::clone(&head.map.value)),
             retention: SavedRetention {
                 retained_rounds: None,
                 ..previous.retention
             },
-            ..BackupManifest::new(task_digest)
+            ..shared
         };
         if let Some(records) = manifest.find_regression(&previous) {
             let reason = format!("it has {records} that the ledger lost; restore it first");

@@ -5,24 +5,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{TaskId, Trust};
 use onesum_quorum::{Quorum, VerifiedState};
 use onesum_state::StateError;
+use onesum_state::blobs::{CATALOGUE, list_archive_directories, needs_repair};
 use onesum_state::catalogue::{
     TaskRecord, archive_task, import_records, list_changed_records, open_task, read_records,
     store_record,
 };
-use onesum_state::ledger::{LedgerTrust, LedgerView, ProcessId, TaskLedger, build_task_prefix};
+use onesum_state::ledger::{
+    Head, LedgerTrust, LedgerView, ProcessId, TaskLedger, build_task_prefix,
+};
 use onesum_state::recovery::record_log_state;
 use onesum_state::retry::FailureLog;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::sleep;
 
-use super::{LoadedRecords, RecordSender};
+use super::records::{LoadedRecords, RecordSender};
 use crate::error::Result;
 
 /// How long a node that does not lead leaves the deletion of a task to the one that does.
 const FOLLOWER_DELETION_DELAY: Duration = Duration::from_secs(5);
+
+/// The time between the repairs of two ended tasks.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(15);
 
 /// All parts are the first task's.
 pub(crate) struct CatalogueFollower {
@@ -67,7 +72,7 @@ impl CatalogueFollower {
 
     /// Records each change of a task in the log, and deletes the ended ones there, until a fatal error.
     pub async fn follow_log(&self) -> Result<()> {
-        tokio::try_join!(biased; self.record_changes(), self.delete_ended_tasks()).map(drop)
+        tokio::try_join!(biased; self.record_changes(), self.delete_ended_tasks(), self.repair_ended_tasks()).map(drop)
     }
 
     async fn record_changes(&self) -> Result<()> {
@@ -119,7 +124,7 @@ impl CatalogueFollower {
             }
             for record in self.wait_for_value(list_ended).await {
                 // A damaged record of that task must not end the first.
-                if let Err(error) = self.delete_task(record.compute_id(), &record).await {
+                if let Err(error) = self.delete_task(&record).await {
                     self.failures.report_failure("delete task", &error);
                     sleep(FOLLOWER_DELETION_DELAY).await;
                 }
@@ -127,15 +132,64 @@ impl CatalogueFollower {
         }
     }
 
-    async fn delete_task(&self, task_id: TaskId, record: &TaskRecord) -> Result<()> {
-        let trust: Trust = record.derive_trust(self.trust.file())?;
+    /// An ended task has no maintenance of its own, so the leader repairs one of them at a time, and the records.
+    async fn repair_ended_tasks(&self) -> Result<()> {
+        for pass_index in 0.. {
+            let ended = (self.wait_for_value(|_, loaded| {
+                (!loaded.records.is_empty()).then(|| {
+                    let ended = Vec::from_iter(
+                        loaded
+                            .list_created()
+                            .map(|(_, record)| record)
+                            .filter(|record| record.has_ended),
+                    );
+                    (pass_index + self.process.0 as u16 as usize)
+                        .checked_rem(ended.len())
+                        .map(|index| ended[index].clone())
+                })
+            }))
+            .await;
+            let repair = async {
+                self.blobs.repair(CATALOGUE).await?;
+                let Some(record) = &ended else {
+                    return Ok(());
+                };
+                let (head, blobs) = self.archive_task(record).await?;
+                for directory in
+                    list_archive_directories(&blobs, &head.trust.task, head.pending_round()).await?
+                {
+                    blobs
+                        .repair_where(&directory, |name| needs_repair(&head, name))
+                        .await?;
+                }
+                Ok::<_, StateError>(())
+            };
+            if self.view.wait_for(|_| true).await.is_led_by(self.process)
+                && let Err(error) = repair.await
+            {
+                self.failures.report_failure("repair", &error);
+            }
+            sleep(REPAIR_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the head and the blobs of the ended task of `record`.
+    async fn archive_task(&self, record: &TaskRecord) -> Result<(Head, BlobStore), StateError> {
+        let (task_id, trust) = (record.compute_id(), record.derive_trust(self.trust.file())?);
         let ledger = TaskLedger::new(self.ledger.clone(), task_id);
         let blobs = self.blobs.with_prefix(&build_task_prefix(task_id));
-        let head = open_task(&ledger, &blobs, &trust, record).await?;
-        archive_task(&blobs, &head.ok_or(StateError::LinkPending)?, record).await?;
+        let head =
+            (open_task(&ledger, &blobs, &trust, record).await?).ok_or(StateError::LinkPending)?;
+        archive_task(&blobs, &head, record).await?;
+        Ok((head, blobs))
+    }
+
+    async fn delete_task(&self, record: &TaskRecord) -> Result<()> {
+        self.archive_task(record).await?;
         // A ledger that was restored beside new stores has the only copy.
         store_record(&*self.ledger, &self.blobs, record).await?;
-        self.quorum.delete_task(task_id).await?;
+        self.quorum.delete_task(record.compute_id()).await?;
         tracing::info!(
             task = record.name(),
             "the task has ended, and is deleted from the log"

@@ -1,32 +1,11 @@
 //! The deployment's tasks: their records, and the requests with which delegates change them.
 
 mod follower;
+mod records;
 mod requests;
 mod schemas;
 
-use std::sync::Arc;
-
-use onesum_protocol::TaskId;
-use onesum_state::catalogue::{TaskRecord, TaskRecords};
-use onesum_storage::Version;
-
 pub(crate) use follower::CatalogueFollower;
+pub(crate) use records::{LoadedRecords, RecordSender};
 pub(crate) use requests::CatalogueRequests;
 pub(crate) use schemas::Schemas;
-
-/// The ledger's task records, as of one version.
-pub(crate) struct LoadedRecords {
-    /// The records include every change up to this `catalogue_version`.
-    pub version: Option<Version>,
-    pub records: TaskRecords,
-}
-
-impl LoadedRecords {
-    /// Lists every record but the first task's.
-    pub fn list_created(&self) -> impl Iterator<Item = (&TaskId, &TaskRecord)> {
-        (self.records.iter()).filter(|(_, record)| !record.is_first_task())
-    }
-}
-
-/// `None` until the ledger has been read.
-pub(crate) type RecordSender = tokio::sync::watch::Sender<Option<Arc<LoadedRecords>>>;

@@ -13,7 +13,8 @@ use onesum_state::StateError;
 use onesum_state::catalogue::list_changed_records;
 use onesum_state::ledger::{Head, LedgerView};
 
-use super::{LoadedRecords, RecordSender, Schemas};
+use super::records::{LoadedRecords, RecordSender};
+use super::schemas::Schemas;
 use crate::error::Result;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -52,8 +53,19 @@ impl CatalogueRequests {
             .iter()
             .map(|record| record.to_entry(&head.map.value));
         let state = self.quorum.get_state().ok_or(Unready::Starting)?;
+        // The ledger may have shown this node a creation before the replicas have.
+        let position = (state.state().recovery_count, state.state().log_index);
+        let later_counts = (records
+            .iter()
+            .filter(|record| record.log_position > position))
+        .map(|record| {
+            record
+                .latest_definition()
+                .created_task_count
+                .saturating_add(1)
+        });
         Ok(Catalogue {
-            created_task_count: state.state().created_task_count,
+            created_task_count: later_counts.fold(state.state().created_task_count, u64::max),
             tasks: [describe_first_task(&head, &loaded)]
                 .into_iter()
                 .chain(entries)

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{Uri, header};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get};
-use onesum_protocol::api::STATUS_PATH;
+use onesum_protocol::FIRST_TASK_NAME;
+use onesum_protocol::api::{ErrorCode, STATUS_PATH};
 
 use super::reply::NO_STORE;
-use crate::request_error::RequestResult;
+use crate::request_error::{RequestError, RequestResult};
 use crate::status::StatusReporter;
 
 pub(super) fn build_routes(reporter: Arc<StatusReporter>) -> Router {
@@ -47,9 +48,24 @@ pub(super) fn build_routes(reporter: Arc<StatusReporter>) -> Router {
         .with_state(reporter)
 }
 
-async fn get_status(State(reporter): State<Arc<StatusReporter>>) -> impl IntoResponse {
-    let content_type = [(header::CONTENT_TYPE, "application/json")];
-    (NO_STORE, content_type, reporter.encode_status().await)
+async fn get_status(
+    State(reporter): State<Arc<StatusReporter>>,
+    uri: Uri,
+) -> RequestResult<impl IntoResponse> {
+    let mut parameters = url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let name = (parameters.find(|(key, _)| key == "task"))
+        .map_or(FIRST_TASK_NAME.into(), |(_, name)| name);
+    let status = reporter.encode_status(&name).await.ok_or_else(|| {
+        let detail = format!(
+            "this aggregator runs no task named {name:?}; `onesum task list` shows the tasks"
+        );
+        RequestError::new(ErrorCode::UnknownTask, detail)
+    })?;
+    Ok((
+        NO_STORE,
+        [(header::CONTENT_TYPE, "application/json")],
+        status,
+    ))
 }
 
 async fn get_readiness(State(reporter): State<Arc<StatusReporter>>) -> RequestResult<&'static str> {

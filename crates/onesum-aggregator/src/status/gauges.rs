@@ -91,13 +91,18 @@ pub(super) fn collect_gauges(
             "Whether the open round is paused until the trainer assigns its model.",
             open.is_awaiting_model.into(),
         );
+    }
+    if head.is_some() {
         add(
             "onesum_unfinalized_rounds",
             "Closed rounds without an outcome.",
             status.unfinalized_round_count as f64,
         );
     }
-    if let Some(last) = status.outcomes.first() {
+    // The rounds that a retirement aborts are no failure.
+    if let Some(last) =
+        (status.outcomes.first()).filter(|_| head.is_none_or(|head| head.last_round.is_none()))
+    {
         add(
             "onesum_last_outcome_round",
             "The latest round with an outcome.",

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
-use onesum_protocol::{ModelDigest, RoundNumber, TaskId};
+use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status, TaskStatus};
+use onesum_protocol::catalogue::TaskPhase;
+use onesum_protocol::{FIRST_TASK_NAME, ModelDigest, RoundNumber, TaskId};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView, ProcessId};
 use parking_lot::Mutex;
 use prometheus::Registry;
@@ -62,15 +63,49 @@ pub(crate) struct StatusReporter {
 }
 
 impl StatusReporter {
-    /// Formats the [`Status`] as JSON.
-    pub async fn encode_status(&self) -> Bytes {
+    /// Formats the [`Status`] of the task `name` as JSON, if this node runs it. `self` is the first task's.
+    pub async fn encode_status(&self, name: &str) -> Option<Bytes> {
+        let mut later = self.list_later_reporters();
+        later.sort_by(|left, right| left.task_name.cmp(&right.task_name));
+        let reporters = [self].into_iter().chain(later.iter().map(|other| &**other));
+        let reporter = reporters.clone().find(|one| one.get_task_name() == name)?;
+        let tasks = Vec::from_iter(reporters);
         let collect = async {
-            let status = self.build_status(LISTED_OUTCOME_COUNT).await;
+            let mut status = reporter.build_status(LISTED_OUTCOME_COUNT).await;
+            status.tasks = tasks.into_iter().map(Self::describe_task).collect();
             serde_json::to_vec(&status)
                 .expect("a status has only string keys")
                 .into()
         };
-        self.status_reply.get_or_collect(collect).await
+        Some(reporter.status_reply.get_or_collect(collect).await)
+    }
+
+    fn get_task_name(&self) -> &str {
+        self.task_name.as_deref().unwrap_or(FIRST_TASK_NAME)
+    }
+
+    fn describe_task(&self) -> TaskStatus {
+        let head = self.view.head();
+        let has = |predicate: fn(&Head) -> bool| head.as_deref().is_some_and(predicate);
+        TaskStatus {
+            name: self.get_task_name().into(),
+            state: TaskPhase::new(has(|head| head.last_round.is_some()), has(Head::has_ended)),
+            unready_reason: self
+                .readiness
+                .check_health()
+                .err()
+                .map(|reason| reason.to_string()),
+            is_halted: has(|head| head.rollback.is_some()),
+            is_awaiting_confirmation: has(is_awaiting_confirmation),
+            open_round: (head
+                .as_deref()
+                .and_then(|head| self.describe_open_round(head)))
+            .map(|open| OpenRoundStatus {
+                member_history: Vec::new(),
+                ..open
+            }),
+            unfinalized_round_count: head.as_deref().map_or(0, count_unfinalized_rounds),
+        }
     }
 
     /// Formats all metrics in the Prometheus text format.
@@ -130,6 +165,8 @@ impl StatusReporter {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             task_digest: self.trust.root().digest(),
+            task: self.get_task_name().into(),
+            tasks: Vec::new(),
             epoch: self.trust.get().task.epoch_number(),
             log_epoch: replicas.as_ref().and_then(|report| report.log_epoch),
             has_pending_link: head
@@ -140,12 +177,12 @@ impl StatusReporter {
             unready_reason: unready.as_ref().map(Unready::to_string),
             has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
             delay_reason: (head.as_ref())
-                .and_then(|head| head.unconfirmed_start.as_ref())
+                .filter(|head| is_awaiting_confirmation(head))
                 .map(|_| DELAY_REASON.into()),
-            open_round: head.as_deref().map(|head| self.describe_open_round(head)),
-            unfinalized_round_count: head.map_or(0, |head| {
-                (head.open_round().0).saturating_sub(head.pending_round().0)
-            }),
+            open_round: head
+                .as_deref()
+                .and_then(|head| self.describe_open_round(head)),
+            unfinalized_round_count: head.as_deref().map_or(0, count_unfinalized_rounds),
             outcomes,
             replicas: replicas.map_or_else(Vec::new, |report| report.list_statuses()),
             stores: self.store_probe.list_statuses(),
@@ -153,10 +190,10 @@ impl StatusReporter {
         }
     }
 
-    fn describe_open_round(&self, head: &Head) -> OpenRoundStatus {
+    fn describe_open_round(&self, head: &Head) -> Option<OpenRoundStatus> {
         let round = head.open_round();
         let model = head.resolve_model(round, self.has_models);
-        OpenRoundStatus {
+        (!head.is_after_end(round)).then(|| OpenRoundStatus {
             round,
             duration_ms: get_deadline_ms(head),
             remaining_ms: self.timer.estimate_remaining_ms(head),
@@ -164,7 +201,7 @@ impl StatusReporter {
             model_digest: model.filter(|&model| model != ModelDigest::NONE),
             member_count: (self.view.get_log(round)).map_or(0, |log| log.count_members()),
             member_history: self.member_history.list_samples(),
-        }
+        })
     }
 
     async fn list_outcomes(&self, head: &Head, outcome_count: usize) -> Vec<OutcomeStatus> {
@@ -181,4 +218,12 @@ impl StatusReporter {
         let loads: Vec<_> = rounds.take(outcome_count).map(load_status).collect();
         join_all(loads).await.into_iter().flatten().collect()
     }
+}
+
+fn is_awaiting_confirmation(head: &Head) -> bool {
+    head.unconfirmed_start.is_some() && !head.has_ended()
+}
+
+fn count_unfinalized_rounds(head: &Head) -> u64 {
+    (head.open_round().0).saturating_sub(head.pending_round().0)
 }

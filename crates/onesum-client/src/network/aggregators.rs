@@ -139,8 +139,20 @@ impl Aggregators {
 
     /// Fetches one aggregator's unsigned status. Needs no trust file.
     pub async fn fetch_status(&self) -> Result<Status, ClientError> {
-        self.with_base_path("")
-            .fetch(STATUS_PATH, |status, body| {
+        self.fetch_task_status(onesum_protocol::FIRST_TASK_NAME)
+            .await
+    }
+
+    /// Like [`Self::fetch_status`], with the rounds of the task `name`.
+    pub async fn fetch_task_status(&self, name: &str) -> Result<Status, ClientError> {
+        onesum_protocol::check_task_name(name).map_err(crate::TaskOptionsError::from)?;
+        let path = match name {
+            onesum_protocol::FIRST_TASK_NAME => STATUS_PATH.to_owned(),
+            _ => format!("{STATUS_PATH}?task={name}"),
+        };
+        // Each task adds a few hundred bytes.
+        (self.with_base_path("").with_max_reply_bytes(1 << 20))
+            .fetch(&path, |status, body| {
                 parse_json(check_status(status, body)?)
             })
             .await

@@ -7,7 +7,7 @@ use onesum_protocol::{Digest, Hashable, MemberSet, RoundNumber, TaskId};
 pub const MAX_LEDGER_MARK_BYTES: usize = 8192;
 
 /// The same for a created task. Each status and each sealed state has the marks of all tasks.
-pub const MAX_CREATED_MARK_BYTES: usize = 1024;
+pub const MAX_CREATED_MARK_BYTES: usize = 5120;
 
 /// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
 ///

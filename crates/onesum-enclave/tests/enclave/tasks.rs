@@ -122,7 +122,7 @@ fn deleted_task_leaves_nothing_in_the_sealed_state() {
         task_id,
         epoch: second.epoch(),
         expected: None,
-        new: sign_mark(1, 1_024),
+        new: sign_mark(1, 5_120),
     };
     assert!(is_accepted(&second.replicas[0].handle_request(&swap_mark)));
     second.decide_command(Command::ChangeTask {

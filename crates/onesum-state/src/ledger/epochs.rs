@@ -9,12 +9,11 @@ use onesum_storage::{ClusterMap, Ledger, Transaction};
 use super::head::{Head, delete_leases, put_schedule, require_unchanged};
 use super::keys;
 use super::links::{LedgerTrust, LinkRecord};
-use super::map::{get_round_duration, read_map, select_settings};
+use super::map::{get_round_duration, read_map};
 use super::records::{Clock, Schedule};
+use super::settings::select_settings;
 use super::versioned::Versioned;
-use crate::catalogue::TaskRecord;
 use crate::error::Result;
-use crate::recovery::read_log_state;
 
 /// Builds the transaction that gives an empty ledger `map`, the chain of `task` and the pending `genesis`,
 /// and opens the first round of the last epoch of `task`.
@@ -42,14 +41,14 @@ pub fn put_migrated_start(
     put_links(transaction, task, Some(genesis))
 }
 
-/// Gives the created task of `record` its head in the ledger's epoch, if it lacks that. Returns the head, or
+/// Gives the created task of `trust` its head in the ledger's epoch, if it lacks that. Returns the head, or
 /// `None` while the replicas have yet to sign that epoch's link.
 ///
 /// The first task records each link, and begins its own epoch in the same write.
 pub async fn open_later_task(
     ledger: &dyn Ledger,
     trust: &Trust,
-    record: &TaskRecord,
+    first_settings: onesum_protocol::RoundSettings,
 ) -> Result<Option<Head>> {
     loop {
         let (trust, map) = (LedgerTrust::new(trust.clone()), read_map(ledger).await?);
@@ -65,7 +64,11 @@ pub async fn open_later_task(
         let transaction = match Head::read(ledger, &trust).await? {
             Some(head) if head.open_round() >= first_round => return Ok(Some(head)),
             Some(head) => {
-                let state = read_log_state(ledger).await?;
+                let state = ledger.get(keys::LOG_STATE).await?;
+                let state = state
+                    .as_ref()
+                    .map(Versioned::<onesum_quorum::CertifiedState>::decode)
+                    .transpose()?;
                 let last_outcome = (state.as_ref())
                     .and_then(|one| one.value.outcomes.get(&task.id()))
                     .filter(|last| last.statement.round() < first_round);
@@ -76,11 +79,12 @@ pub async fn open_later_task(
                 )
             }
             None => {
-                let settings = select_settings(&map, task.id(), Some(record.round_settings));
+                let settings = select_settings(&map, task.id(), Some(first_settings));
                 let start = (Transaction::new().require_absent(keys::SCHEDULE))
-                    .put(keys::SETTINGS, record.round_settings.to_bytes());
+                    .put(keys::SETTINGS, first_settings.to_bytes());
                 let clock = Clock::start(Duration::from_secs(settings.round_seconds.into()));
-                put_schedule(start, build_schedule(task, first_round), clock)
+                // After a recovery, the next step begins the epoch, and archives the last outcome before it.
+                put_schedule(start, build_schedule(task, RoundNumber::FIRST), clock)
             }
         };
         let _read_back = ledger.commit(transaction).await?;

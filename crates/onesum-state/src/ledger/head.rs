@@ -15,13 +15,12 @@ use tokio::time::Instant;
 
 use super::keys;
 use super::links::{LedgerTrust, Links};
-use super::map::select_settings;
 use super::records::{
-    Clock, Duty, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
+    Clock, Duty, LastRound, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
 };
 use super::replica_records::UnconfirmedStart;
 use super::retention::Retention;
-use super::retirement::LastRound;
+use super::settings::select_settings;
 use super::versioned::{Versioned, decode_map};
 use crate::error::{Result, StateError};
 

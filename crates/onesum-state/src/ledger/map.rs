@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{Document, RoundNumber, RoundSettings, TaskId};
+use onesum_protocol::{Document, RoundNumber};
 use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, require_unchanged};
@@ -21,23 +21,6 @@ pub async fn read_map(ledger: &dyn Ledger) -> Result<Option<ClusterMap>> {
 /// Returns the duration of a round that opens under `map`.
 pub fn get_round_duration(map: &ClusterMap) -> Duration {
     Duration::from_secs(map.task.round_seconds.into())
-}
-
-/// Returns the settings in force for `task_id`. Only a created task has `first_settings`.
-pub fn select_settings(
-    map: &ClusterMap,
-    task_id: TaskId,
-    first_settings: Option<RoundSettings>,
-) -> RoundSettings {
-    let mut settings = first_settings.unwrap_or(RoundSettings::new(
-        map.task.round_seconds,
-        map.task.retained_rounds,
-    ));
-    if let Some(changed) = map.created_tasks.get(&task_id.0.0) {
-        (settings.round_seconds, settings.retained_rounds) =
-            (changed.round_seconds, changed.retained_rounds);
-    }
-    settings
 }
 
 impl Head {

@@ -23,6 +23,7 @@ mod retirement;
 mod revocations;
 mod round_log;
 mod round_records;
+mod settings;
 mod task_ledger;
 mod transaction;
 mod versioned;
@@ -48,7 +49,7 @@ pub(crate) use head::require_unchanged;
 pub use links::{
     LedgerTrust, LinkRecord, Links, begins_epoch, compute_epoch_digest, compute_epoch_ordinal,
 };
-pub use map::{read_map, select_settings};
+pub use map::read_map;
 pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{
     Batch, BatchFile, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord,
@@ -63,6 +64,7 @@ pub use round_records::{
     delete_finished_round, delete_refusals, has_abort_request, read_announcement,
     read_range_records, read_refusals,
 };
+pub use settings::select_settings;
 pub use task_ledger::{TaskLedger, build_task_prefix};
 pub use transaction::run_transaction;
 pub use versioned::{Versioned, decode_migrated};

@@ -248,3 +248,12 @@ impl Document for LeaseRecord {
     const NAME: &'static str = "lease record";
     const MAGIC: [u8; 4] = *b"1SLF";
 }
+
+/// The value of `head/last-round`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LastRound(pub RoundNumber);
+
+impl Document for LastRound {
+    const NAME: &'static str = "last round record";
+    const MAGIC: [u8; 4] = *b"1SLZ";
+}

@@ -1,20 +1,11 @@
 //! The end of a retired task: its open round finishes, and the later ones close with it, empty.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Document, RoundNumber};
 use onesum_storage::Transaction;
 
 use super::head::Head;
 use super::keys;
-
-/// The value of `head/last-round`.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct LastRound(pub RoundNumber);
-
-impl Document for LastRound {
-    const NAME: &'static str = "last round record";
-    const MAGIC: [u8; 4] = *b"1SLZ";
-}
+use super::records::LastRound;
 
 impl Head {
     /// Whether the task is retired, and `round` will never have an outcome.
@@ -36,7 +27,7 @@ impl Head {
     }
 
     /// Returns the round from which retention counts back. The rounds that a retirement aborts expire no result.
-    pub(super) fn find_retention_end(&self) -> RoundNumber {
+    pub fn find_retention_end(&self) -> RoundNumber {
         let first_empty =
             |last: RoundNumber| RoundNumber(last.0.saturating_sub(DESCRIPTOR_LOOKAHEAD - 2));
         (self.last_round.map(first_empty)).map_or(self.pending_round(), |round| {

@@ -337,6 +337,13 @@ impl LedgerMarks {
         for held in marks.values() {
             if let Some(marked) = self.open_mark(held)? {
                 all_lost.merge(summary.find_lost_records(&marked, head.open_round())?);
+                // An activation copies only the first task's models.
+                if head.trust.task.definition().is_some() {
+                    let models = marked.models.range(head.open_round()..);
+                    all_lost
+                        .models
+                        .extend(models.filter(|(round, _)| !head.models.contains_key(round)));
+                }
                 if summary.lacks_migrated_change(&marked, head) {
                     return Err(LedgerMismatch::LostMap(marked.map.get_version()));
                 }

@@ -79,7 +79,7 @@ impl LedgerSummary {
     /// Summarizes `head` of the ledger `ledger_id`, uncontested and without earlier keys.
     pub fn new(ledger_id: LedgerId, head: &Head) -> Self {
         let models = head.models.range(head.pending_round()..);
-        Self {
+        let summary = Self {
             ledger_id,
             lineage: head.get_lineage(),
             pending_round: head.pending_round(),
@@ -89,7 +89,26 @@ impl LedgerSummary {
             first_retained_round: head.retention.first_retained_round,
             is_contested: false,
             earlier_keys: Vec::new(),
+        };
+        match head.trust.task.definition() {
+            None => summary,
+            Some(_) => summary.drop_shared_records(),
         }
+    }
+
+    /// Only the first task's mark names the revoke commands and the map. That task compares them before
+    /// any other starts, and only its mismatch has a remedy.
+    fn drop_shared_records(mut self) -> Self {
+        self.lineage.commands = Default::default();
+        self.map = MarkedMap::Stored {
+            cluster_id: self
+                .map
+                .get_cluster_id()
+                .unwrap_or(onesum_storage::ClusterId([0; 16])),
+            version: 0,
+            digest: [0; 32],
+        };
+        self
     }
 
     /// Whether this summary can stand for `other`: it holds every write that still matters.
@@ -185,7 +204,7 @@ fn truncate_witness(witness: &Witness) -> Witness {
 mod tests {
     use onesum_protocol::testing::{Fixture, fingerprint_layout};
     use onesum_protocol::{Digest, MemberList};
-    use onesum_quorum::MAX_LEDGER_MARK_BYTES;
+    use onesum_quorum::{MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES};
 
     use super::*;
     use crate::ledger::{CommandHistory, DecisionVersion};
@@ -231,6 +250,11 @@ mod tests {
             first_retained_round: Some(RoundNumber::FIRST),
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
+        let created_size = summary.drop_shared_records().to_bytes().len();
+        assert!(
+            created_size + MAX_VERDICT_BYTES <= MAX_CREATED_MARK_BYTES,
+            "{created_size}"
+        );
     }
 
     #[test]

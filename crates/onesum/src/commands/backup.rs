@@ -103,25 +103,52 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
         report.copied_count,
         report.revoked_count
     ))?;
-    for name in &report.unreadable {
-        print_line(format_args!("no intact copy: {name}"))?;
+    let mut missing = print_losses(report, "")?;
+    let mut failures = Vec::new();
+    for (name, result) in &report.tasks {
+        match result {
+            Ok(report) => {
+                let last_round =
+                    (report.last_round).map_or("none".into(), |round| round.to_string());
+                print_line(format_args!(
+                    "task {name}: last round {last_round}, {} blobs copied",
+                    report.copied_count
+                ))?;
+                missing.extend(print_losses(report, &format!(" of the task {name}"))?);
+            }
+            Err(error) => failures.push(format!("the task {name} was not copied: {error}")),
+        }
     }
-    for rounds in &report.lost_rounds {
-        let (first, last) = (rounds.start, rounds.end.0 - 1);
+    if !missing.is_empty() {
+        failures.push(format!(
+            "{} are intact in neither the backup nor the stores that answered, and all else was copied; start any store that is down, or restore a complete copy of the backup",
+            missing.join(", and ")
+        ));
+    }
+    ensure!(failures.is_empty(), "{}", failures.join("; "));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Prints what one task has lost, and describes what a repetition may still copy. `suffix` names the task.
+fn print_losses(report: &BackupReport, suffix: &str) -> anyhow::Result<Vec<String>> {
+    for name in &report.unreadable {
+        print_line(format_args!("no intact copy: {name}{suffix}"))?;
+    }
+    let describe_rounds = |rounds: &std::ops::Range<onesum_protocol::RoundNumber>| {
+        format!(
+            "files of rounds {} to {}{suffix}",
+            rounds.start,
+            rounds.end.0 - 1
+        )
+    };
+    for rounds in report.lost_rounds.iter().map(describe_rounds) {
         print_line(format_args!(
-            "lost from every store, and not in the backup: files of rounds {first} to {last}"
+            "lost from every store, and not in the backup: {rounds}"
         ))?;
     }
-    let mut missing: Vec<_> = (report.incomplete_rounds.iter())
-        .map(|rounds| format!("files of rounds {} to {}", rounds.start, rounds.end.0 - 1))
-        .collect();
+    let mut missing = Vec::from_iter(report.incomplete_rounds.iter().map(describe_rounds));
     if missing.is_empty() && !report.unreadable.is_empty() {
-        missing.push("the blobs listed above".into());
+        missing.push(format!("the blobs{suffix} listed above"));
     }
-    ensure!(
-        missing.is_empty(),
-        "{} are intact in neither the backup nor the stores that answered, and all else was copied; start any store that is down, or restore a complete copy of the backup",
-        missing.join(", and ")
-    );
-    Ok(ExitCode::SUCCESS)
+    Ok(missing)
 }

@@ -8,8 +8,8 @@ use anyhow::ensure;
 use indicatif::DecimalBytes;
 use onesum_client::{Aggregators, HttpTransport, read_trust_file};
 use onesum_cluster::{FailureDomains, StoreLocation};
-use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status, StoreStatus};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MigrationRequired, Version};
+use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status, StoreStatus, TaskStatus};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, FIRST_TASK_NAME, MigrationRequired, Version};
 use onesum_storage::Zone;
 
 use super::client_arguments::UrlArguments;
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The directory from `onesum init`: the losses of hosts and zones then count every node, not only the stores
     #[arg(long, value_name = "DIR", conflicts_with = "json")]
     deployment: Option<PathBuf>,
+    /// The task whose rounds are shown
+    #[arg(long, value_name = "NAME", default_value = FIRST_TASK_NAME)]
+    task: String,
     /// Print the status as JSON
     #[arg(long)]
     json: bool,
@@ -46,9 +49,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut options = arguments.urls.build_options();
     options.shuffle_urls = false;
     let aggregators = Aggregators::new(arguments.urls.urls, transport, options)?;
-    let status = runtime::block_on_current_thread(async { Ok(aggregators.fetch_status().await?) })?;
+    let (actual, status) = runtime::block_on_current_thread(async {
+        let first = aggregators.fetch_status().await?;
+        Ok((
+            first.task_digest,
+            match arguments.task.as_str() {
+                FIRST_TASK_NAME => first,
+                name => aggregators.fetch_task_status(name).await?,
+            },
+        ))
+    })?;
     if let Some(expected) = trust.map(|trust| trust.task.digest()) {
-        let actual = status.task_digest;
         ensure!(
             actual == expected,
             "the aggregator serves task {actual}, but the trust file is for task {expected}"
@@ -115,6 +126,22 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
                 )
             }),
     );
+    let is_listed = |task: &&TaskStatus| {
+        task.name != status.task || task.state != onesum_protocol::catalogue::TaskPhase::Active
+    };
+    lines.extend(status.tasks.iter().filter(is_listed).map(|task| {
+        let round = (task.open_round.iter())
+            .map(|open| format!(", round {}, {} members", open.round, open.member_count));
+        (
+            "task".into(),
+            format!(
+                "{}: {}{}",
+                task.name,
+                task.describe_activity(),
+                String::from_iter(round)
+            ),
+        )
+    }));
     let replicas = status.replicas.iter().enumerate();
     lines.extend(
         replicas.map(|(index, replica)| (format!("replica {index}"), describe_replica(replica))),
