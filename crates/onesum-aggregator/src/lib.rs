@@ -47,6 +47,7 @@ mod ingest;
 mod jitter;
 mod lease;
 mod ledger_checks;
+mod ledger_leader;
 mod lifecycle;
 mod link_completer;
 mod maintenance;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{AggregatorError, Result};
+use crate::ledger_leader::find_slow_leader;
 use crate::lifecycle::Unready;
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,13 +19,16 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Each probe also covers this many stores outside the archive, in rotation, and those that failed.
 const ROTATING_STORE_COUNT: usize = 3;
 
-/// Only operators use this probe's result, and each one costs every etcd member a read.
-const LEDGER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Each probe costs every etcd member a few reads.
+const LEDGER_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A slow leader loses its role if a second probe, this much later, finds it slow too.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stands for an error in the public status, which names no address or path.
 pub(crate) const REDACTED_ERROR: &str = "unavailable; see this aggregator's log";
 
-/// Reveals a failed etcd member, which the ledger's client would only avoid.
+/// Reveals a failed etcd member, which the ledger's client would only avoid, and replaces a slow leader.
 #[derive(Default)]
 pub(crate) struct LedgerProbe(Mutex<Vec<StoreStatus>>);
 
@@ -35,9 +39,13 @@ impl LedgerProbe {
 
     /// Never returns.
     pub async fn run(&self, ledger: &dyn Ledger, failures: &FailureLog) -> Result<()> {
+        let mut suspected_index = None;
         loop {
-            let members = ledger.check_members().await.into_iter().enumerate();
-            let statuses = members.map(|(index, member)| StoreStatus {
+            let members = ledger.check_members().await;
+            let slow_leader = find_slow_leader(&members);
+            let statuses = (members.into_iter().enumerate()).map(|(index, member)| StoreStatus {
+                is_leader: member.is_leader,
+                latency_us: member.latency.map(convert_latency),
                 name: format!("etcd-{index}"),
                 error: member.error.map(|error| {
                     log_error(failures, "ledger probe", member.url.as_str(), &error);
@@ -46,7 +54,20 @@ impl LedgerProbe {
                 ..StoreStatus::default()
             });
             *self.0.lock() = statuses.collect();
-            sleep(LEDGER_PROBE_INTERVAL).await;
+            suspected_index = match slow_leader {
+                Some((leader_index, successor_index)) if suspected_index == Some(leader_index) => {
+                    let result = ledger.move_leader(leader_index, successor_index).await;
+                    tracing::warn!(
+                        leader_index,
+                        successor_index,
+                        ?result,
+                        "moved etcd's leader away from a slow link"
+                    );
+                    None
+                }
+                slow_leader => slow_leader.map(|(leader_index, _)| leader_index),
+            };
+            sleep(slow_leader.map_or(LEDGER_PROBE_INTERVAL, |_| CONFIRMATION_INTERVAL)).await;
         }
     }
 }
@@ -56,6 +77,8 @@ pub(crate) struct StoreProbe {
     stores: StoreSet,
     /// Why each store that failed its latest probe did so. One that has had none counts as working.
     faults: Mutex<BTreeMap<StoreId, Unready>>,
+    /// The duration of each store's latest probe that succeeded.
+    latencies: Mutex<BTreeMap<StoreId, Duration>>,
 }
 
 impl StoreProbe {
@@ -63,6 +86,7 @@ impl StoreProbe {
         Self {
             stores,
             faults: Mutex::default(),
+            latencies: Mutex::default(),
         }
     }
 
@@ -77,6 +101,13 @@ impl StoreProbe {
             }),
             zone: Some(store.zone.to_string()),
             is_archive: store.is_archive,
+            is_leader: false,
+            latency_us: (self
+                .latencies
+                .lock()
+                .get(id)
+                .filter(|_| !faults.contains_key(id)))
+            .map(|&latency| convert_latency(latency)),
             is_draining: store.state == StoreState::Draining,
             has_label_mismatch: matches!(faults.get(id), Some(Unready::WrongLabel(_))),
         };
@@ -109,6 +140,9 @@ impl StoreProbe {
             let selected_ids = [&archive, group.unwrap_or_default(), &failed_ids].concat();
             let mut faults = BTreeMap::new();
             for backend in (self.stores.check_backends(|id| selected_ids.contains(&id))).await {
+                if backend.error.is_none() {
+                    self.latencies.lock().insert(backend.id, backend.latency);
+                }
                 if let Some(error) = backend.error {
                     let (step, fault) = match backend.has_wrong_label {
                         true => ("store label", Unready::WrongLabel(backend.id)),
@@ -127,6 +161,10 @@ impl StoreProbe {
         }
         Ok(())
     }
+}
+
+pub(crate) fn convert_latency(latency: Duration) -> u64 {
+    latency.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 pub(crate) fn log_error(failures: &FailureLog, step: &'static str, component: &str, error: &str) {

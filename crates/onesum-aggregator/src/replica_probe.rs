@@ -162,6 +162,7 @@ fn describe_replica(state: &Result<ReplicaState, ReplicaError>) -> ReplicaStatus
                 }),
                 next_round: Some(state.next_round),
                 peak_memory_bytes: state.peak_memory_bytes,
+                latency_us: state.latency.map(crate::probes::convert_latency),
             };
         }
         Err(error) => error,

@@ -403,7 +403,7 @@ pub(crate) fn build_node_command(
     fs::metadata(&directory).map_err(files::map_io_error("read", &directory))?;
     let mut command = Command::new(make_absolute(program)?);
     command
-        .args([&node.role.get_command_name(), "--config"])
+        .args([&node.role.to_string(), "--config"])
         .arg(directory.join(node.get_config_file_name()))
         .current_dir(directory)
         .stdin(Stdio::null())

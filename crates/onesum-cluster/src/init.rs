@@ -233,6 +233,7 @@ impl NewDeployment {
             first_round: RoundNumber::FIRST,
             value_type: options.value_type,
         })?;
+        task.parameters().check_norm_bound()?;
         let aggregator = choose_aggregator_settings(directory, options, &task)?;
         let enclave_binary = options
             .enclave_binary

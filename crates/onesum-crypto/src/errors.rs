@@ -23,6 +23,11 @@ pub enum LayoutError {
     /// The `norm_bound` is zero.
     #[error("norm_bound is 0; it must be at least 1")]
     NormBound,
+    /// The proof's integers cannot hold the `norm_bound`.
+    #[error(
+        "norm_bound is {0}, but a proof can enforce only a bound below 2^39; lower it, or set none"
+    )]
+    UnprovableNormBound(u64),
     /// The `level` is outside its range.
     #[error("level is {0}; it must be between 1 and {MAX_LEVEL}")]
     Level(u32),

@@ -471,6 +471,21 @@ impl Layout {
 }
 
 impl TaskShape {
+    /// Fails if `norm_bound` excludes some updates, but is too large for the proof to enforce.
+    pub fn check_norm_bound(&self) -> Result<(), LayoutError> {
+        match self.value_range {
+            ValueRange::Integers {
+                norm_bound: Some(bound),
+                ..
+            } if (RUN_BOUND_LIMIT..self.value_range.compute_run_bound(self.dimension))
+                .contains(&bound) =>
+            {
+                Err(LayoutError::UnprovableNormBound(bound))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns `norm_bound` if the proof applies it to the whole update.
     fn find_joint_bound(&self) -> Option<u64> {
         let ValueRange::Integers { norm_bound, .. } = self.value_range else {

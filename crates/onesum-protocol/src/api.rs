@@ -355,6 +355,9 @@ pub struct ReplicaStatus {
     pub next_round: Option<RoundNumber>,
     /// The enclave process's peak resident memory, as its launcher reports it.
     pub peak_memory_bytes: Option<u64>,
+    /// The round trip from this aggregator, in microseconds.
+    #[serde(default)]
+    pub latency_us: Option<u64>,
 }
 
 /// A replica's role in the decision log.
@@ -390,6 +393,12 @@ pub struct StoreStatus {
     /// Whether a store's volume lacks the label that the cluster map gives it. `error` names the remedy.
     #[serde(default)]
     pub has_label_mismatch: bool,
+    /// Whether an etcd member is the leader.
+    #[serde(default)]
+    pub is_leader: bool,
+    /// The duration of the last probe from this aggregator, in microseconds. A store's includes a durable write.
+    #[serde(default)]
+    pub latency_us: Option<u64>,
 }
 
 /// An error reply, in the RFC 9457 format.

@@ -163,6 +163,15 @@ impl TaskParameters {
     }
 
     pub(crate) fn select_layout(&self) -> Result<Layout, TaskError> {
+        Ok(Layout::new(&self.to_shape()?, &LayoutOptions::default())?)
+    }
+
+    /// Fails if no proof can enforce `norm_bound`. Only a task of an earlier release may have such a bound.
+    pub fn check_norm_bound(&self) -> Result<(), TaskError> {
+        Ok(self.to_shape()?.check_norm_bound()?)
+    }
+
+    fn to_shape(&self) -> Result<TaskShape, TaskError> {
         let Self {
             value_bits,
             norm_bound,
@@ -198,12 +207,11 @@ impl TaskParameters {
             },
         };
         let scalar_count = self.value_type.scalar_count();
-        let shape = TaskShape {
+        Ok(TaskShape {
             dimension: (self.dimension as usize).saturating_sub(scalar_count),
             max_clients: self.max_clients,
             value_range,
-        };
-        Ok(Layout::new(&shape, &LayoutOptions::default())?)
+        })
     }
 
     /// Hashes what no link changes. It covers `layout`, so that no release can read a result under another.

@@ -105,6 +105,7 @@ impl TaskSpec {
         };
         parameters.check_cohort_limits()?;
         let layout = parameters.select_layout()?;
+        parameters.check_norm_bound()?;
         let contents = (self, layout.list_parameters());
         let digest = Digest::hash_in_context("onesum v3 created task spec", &contents);
         Ok(Shape {

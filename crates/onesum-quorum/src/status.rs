@@ -48,6 +48,8 @@ pub struct ReplicaState {
     pub ledger_mark: Option<Signed<LedgerMark>>,
     /// The enclave process's peak resident memory, if its host reports it.
     pub peak_memory_bytes: Option<u64>,
+    /// The round trip of a recent request for its status.
+    pub latency: Option<Duration>,
     /// Identifies its last start without evidence against a reverted disk, until that is confirmed.
     pub unconfirmed_start: Option<Digest>,
     /// Whether it has joined, and may still lack the seeds of an unfinished round. It votes meanwhile.
@@ -132,7 +134,9 @@ impl Quorum {
             return Err(Refusal::NotCaughtUp.into());
         };
         let task = (status.tasks.get(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
+        let latency = self.lock_observations(replica_index).round_trip.into();
         Ok(ReplicaState {
+            latency,
             epoch: position.epoch.number,
             next_round: task.next_round,
             holds_release: task.has_release,

@@ -177,6 +177,14 @@ impl Ledger for Metered<dyn Ledger> {
         self.inner.check_members().await
     }
 
+    async fn move_leader(
+        &self,
+        leader_index: usize,
+        successor_index: usize,
+    ) -> Result<(), LedgerError> {
+        self.inner.move_leader(leader_index, successor_index).await
+    }
+
     fn count_received_bytes(&self) -> u64 {
         self.inner.count_received_bytes()
     }

@@ -112,6 +112,7 @@ enum Command {
     /// Run one blob store
     Store(commands::node::ConfinedArguments),
     /// Run an enrolment server, which gives devices their credentials
+    #[command(alias = "enrolment")]
     EnrolmentServer(commands::node::ConfinedArguments),
     /// Run one etcd member, confined to its directory
     Etcd(commands::node::ConfinedArguments),

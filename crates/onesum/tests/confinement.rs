@@ -215,8 +215,7 @@ fn without_landlock_no_node_runs_beside_a_readable_secret() {
                 } else {
                     "config.toml"
                 };
-                let name = role.get_command_name();
-                let command = format!("{name} --config {host_directory}/{role}-0/{file_name}");
+                let command = format!("{role} --config {host_directory}/{role}-0/{file_name}");
                 workspace.expect_failure(
                     &command,
                     1,

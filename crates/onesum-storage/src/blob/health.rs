@@ -35,6 +35,8 @@ pub struct BackendHealth {
     /// The cause of the latest other write that has failed since the previous check. A full disk can
     /// still take the test write.
     pub write_error: Option<String>,
+    /// The duration of the test write.
+    pub latency: std::time::Duration,
 }
 
 /// The state of one process's health key on one store.
@@ -62,6 +64,7 @@ impl StoreSet {
                 _ => error.to_string(),
             };
             let write_error = client.take_write_error().map(describe_error);
+            let start_time = tokio::time::Instant::now();
             let result = write_health_blob(client, self.probe_id()).await;
             BackendHealth {
                 id: client.id,
@@ -69,6 +72,7 @@ impl StoreSet {
                 has_wrong_label: matches!(result, Err(BackendError::WrongLabel(_))),
                 error: result.err().map(describe_error),
                 write_error,
+                latency: start_time.elapsed(),
             }
         }))
         .await

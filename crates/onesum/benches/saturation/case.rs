@@ -19,6 +19,10 @@ pub enum Case {
     SlowNode,
     /// The same, behind deploy/haproxy.cfg
     SlowNodeHaproxy,
+    /// The only aggregator has a round trip of 125 ms to every other node
+    Far,
+    /// The same with uploads of 7 MB, about those of 2,000,000 floats
+    FarLarge,
 }
 
 pub struct Settings {
@@ -39,6 +43,10 @@ impl Case {
         matches!(self, Self::SlowNode | Self::SlowNodeHaproxy)
     }
 
+    pub fn is_far(self) -> bool {
+        matches!(self, Self::Far | Self::FarLarge)
+    }
+
     pub fn get_settings(self) -> Settings {
         let defaults = Settings {
             dimension: 20_000,
@@ -50,6 +58,13 @@ impl Case {
             link_bytes_per_second: f64::INFINITY,
         };
         match self {
+            Self::Far => defaults,
+            Self::FarLarge => Settings {
+                dimension: 1_000_000,
+                median_uplink_mbit_s: 50.0,
+                staging_memory_bytes: 8 << 30,
+                ..defaults
+            },
             Self::Link => Settings {
                 dimension: 500_000,
                 saturating_phone_count: 250,

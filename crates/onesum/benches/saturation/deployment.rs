@@ -13,6 +13,7 @@ use tokio::process::{Child, Command};
 use url::Url;
 
 use crate::case::{Case, Settings};
+use crate::delay::DelayedNetwork;
 use crate::haproxy::build_haproxy_command;
 use crate::load::{Arrivals, RoundReport, offer_load};
 use crate::phone::Fleet;
@@ -21,6 +22,7 @@ use crate::support::run_command;
 use crate::throttle::{CpuThrottle, Direction, SlowLink};
 
 const FIRST_AGGREGATOR: &str = "aggregator-0";
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(125);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Deployment {
@@ -33,6 +35,7 @@ pub struct Deployment {
     cluster: Cluster,
     _haproxy: Option<(Child, PortReservation)>,
     _link: SlowLink,
+    _network: DelayedNetwork,
     _directory: TempDir,
 }
 
@@ -53,7 +56,10 @@ impl Deployment {
             ..InitOptions::default()
         };
         let mut link = SlowLink::new(settings.link_bytes_per_second);
+        let mut network = DelayedNetwork::default();
+        network.set_round_trip(FIRST_AGGREGATOR, FAR_ROUND_TRIP);
         let route_link = |route: &Link| match (case, &route.source) {
+            (Case::Far | Case::FarLarge, Some(_)) => network.add_proxy(route),
             (Case::Link, Some(_)) => link.add_proxy(route.address, Direction::Replies),
             (Case::Storage, Some(_)) if route.target.starts_with(&Role::Etcd.to_string()) => {
                 link.add_proxy(route.address, Direction::Requests)
@@ -98,6 +104,7 @@ impl Deployment {
             cluster,
             _haproxy: haproxy,
             _link: link,
+            _network: network,
             _directory: directory,
         })
     }

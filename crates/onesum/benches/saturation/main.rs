@@ -6,11 +6,14 @@
 //!
 //! Each case measures its capacity with a fixed number of concurrent phones. It then offers a round
 //! twice that, restarts the aggregator, offers a round five times that, and ends with a normal
-//! round. A cluster with a slow node is offered a load that exceeds only that node's capacity.
+//! round. A cluster with a slow node is offered a load that exceeds only that node's capacity, and a far
+//! aggregator the rate of a whole full-size round.
 //! Each round's timeline goes to standard error.
 //! A wrong sum ends the run. It needs `etcd` and `haproxy` on `PATH`, and about four cores.
 
 mod case;
+#[path = "../../tests/support/delay.rs"]
+mod delay;
 mod deployment;
 #[path = "../../tests/support/haproxy.rs"]
 mod haproxy;
@@ -38,6 +41,10 @@ use load::Arrivals;
 const MIN_CAPACITY_SHARE: f64 = 0.9;
 const MAX_P99_SECONDS: f64 = 3.0;
 
+/// The receipts a second of 28,000 members in 180 s, and the p99 that a far aggregator must keep at that rate.
+const FULL_RATE: f64 = 156.0;
+const MAX_FAR_P99_SECONDS: f64 = 2.5;
+
 #[derive(Parser)]
 struct Arguments {
     /// The default is all of them
@@ -63,6 +70,8 @@ enum Load {
     /// The capacity is the slow node's, and its cluster has five times that. A third of this load is
     /// 1.25 times the slow node's capacity, so the other nodes must take the excess.
     Carried,
+    /// The capacity is not measured, but taken to be `FULL_RATE`.
+    Full,
 }
 
 impl Load {
@@ -72,6 +81,7 @@ impl Load {
             Self::Fivefold => 5.0,
             Self::Normal => 0.6,
             Self::Carried => 3.75,
+            Self::Full => 1.0,
         }
     }
 }
@@ -105,11 +115,15 @@ async fn main() -> anyhow::Result<ExitCode> {
 async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyhow::Result<bool> {
     let mut deployment = Deployment::start(binary, case).await?;
     let arrivals = Arrivals::Concurrent(case.get_settings().saturating_phone_count);
-    let report = deployment.run_round(arrivals, min_duration, false).await?;
-    let (mut capacity, has_calibration_lagged) = (report.receipt_rate, report.has_generator_lagged);
-    let loads: &[_] = match case.has_slow_node() {
-        true => &[Load::Carried],
-        false => &[Load::Double, Load::Fivefold, Load::Normal],
+    let (mut capacity, mut has_calibration_lagged) = (FULL_RATE, false);
+    if !case.is_far() {
+        let report = deployment.run_round(arrivals, min_duration, false).await?;
+        (capacity, has_calibration_lagged) = (report.receipt_rate, report.has_generator_lagged);
+    }
+    let loads: &[_] = match case {
+        _ if case.is_far() => &[Load::Full],
+        _ if case.has_slow_node() => &[Load::Carried],
+        _ => &[Load::Double, Load::Fivefold, Load::Normal],
     };
     let mut has_passed = true;
     for &load in loads {
@@ -117,7 +131,7 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
             deployment.restart_aggregator().await?;
         }
         let factor = load.get_capacity_factor();
-        let is_carried = matches!(load, Load::Normal | Load::Carried);
+        let is_carried = matches!(load, Load::Normal | Load::Carried | Load::Full);
         let arrivals = Arrivals::Open(capacity * factor);
         let report = (deployment.run_round(arrivals, min_duration, is_carried)).await?;
         eprintln!("{case} at {factor}x: {}", report.format_timeline());
@@ -129,6 +143,7 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
             && match load {
                 Load::Double | Load::Fivefold => capacity_share >= MIN_CAPACITY_SHARE,
                 Load::Normal => report.refusal_count == 0,
+                Load::Full => excess_seconds.max(receipt_seconds) <= MAX_FAR_P99_SECONDS,
                 Load::Carried => excess_seconds <= MAX_P99_SECONDS,
             };
         println!(

@@ -158,9 +158,11 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
 
 fn describe_store(store: &StoreStatus) -> String {
     let mut parts = vec![store.error.clone().unwrap_or_else(|| "healthy".into())];
+    parts.extend(store.is_leader.then(|| "leader".into()));
     parts.extend(store.zone.as_ref().map(|zone| format!("zone {zone}")));
     parts.extend(store.is_archive.then(|| "archive".into()));
     parts.extend(store.is_draining.then(|| "draining".into()));
+    parts.extend(store.latency_us.map(format_latency));
     format!("{}: {}", store.name, parts.join(", "))
 }
 
@@ -214,5 +216,10 @@ fn describe_replica(replica: &ReplicaStatus) -> String {
             .peak_memory_bytes
             .map(|bytes| format!("peak memory {}", DecimalBytes(bytes))),
     );
+    parts.extend(replica.latency_us.map(format_latency));
     parts.join(", ")
+}
+
+fn format_latency(latency_us: u64) -> String {
+    format!("latency {:.1} ms", latency_us as f64 / 1000.0)
 }

@@ -119,7 +119,7 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
     ));
     let command = format!("status --url {url} --trust task/trust.toml");
     wait_until("the added store is healthy", || {
-        (workspace.expect_success(&command)).contains("store-3: healthy, zone a\n")
+        (workspace.expect_success(&command)).contains("store-3: healthy, zone a, latency ")
     });
     let output = workspace.expect_success(&command);
     assert!(

@@ -183,6 +183,7 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
         ("--min-member-count 999", "min_member_count is 999"),
         ("--min-member-count 65536", "min_member_count is 65536"),
         ("--norm-bound 0", "norm_bound"),
+        ("--norm-bound 549755813888", "only a bound below 2^39"),
         ("--round-seconds 0", "round_seconds"),
         ("--base-port 65533", "65535"),
         ("--selection-rate 1.5", "selection_rate"),

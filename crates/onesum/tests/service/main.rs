@@ -12,6 +12,9 @@ mod client_verdicts;
 mod collusion;
 mod copies;
 mod crashes;
+#[path = "../support/delay.rs"]
+mod delay;
+mod distance;
 mod enrolment;
 mod harness;
 mod histories;

@@ -94,6 +94,12 @@ impl Member {
         (traffic.track_request(size, self.send_on_channel(channel, request))).await
     }
 
+    /// Like [`Self::send_request`], on the connection that carries no large message.
+    pub async fn send_probe<R: Request>(&self, request: R) -> Result<R::Response, Status> {
+        let (channel, _) = self.get_channel(&self.probe_channel);
+        self.send_on_channel(channel, request).await
+    }
+
     /// Sends `request` as the only message of a stream, which stays open until the result is dropped.
     pub async fn open_stream<R: Request>(
         &self,
