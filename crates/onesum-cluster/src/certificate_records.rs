@@ -15,6 +15,7 @@ use crate::topology::Placement;
 use crate::{ClusterError, Deployment, Role, layout};
 
 const REVOKED_FILE: &str = "revoked";
+const TOKENS_FILE: &str = "join-tokens";
 
 pub(crate) struct CertificateRecords<'a> {
     deployment_directory: &'a Path,
@@ -87,6 +88,14 @@ impl<'a> CertificateRecords<'a> {
 
     pub fn list_revoked(&self) -> Result<BTreeSet<SerialNumber>, ClusterError> {
         self.read_record(REVOKED_FILE)
+    }
+
+    pub fn add_token(&self, serial_number: SerialNumber) -> Result<(), ClusterError> {
+        self.extend_record(TOKENS_FILE, [serial_number])
+    }
+
+    pub fn list_tokens(&self) -> Result<BTreeSet<SerialNumber>, ClusterError> {
+        self.read_record(TOKENS_FILE)
     }
 
     fn read_own_certificate(

@@ -166,6 +166,6 @@ fn read_or_generate_token(path: &Path) -> Result<Zeroizing<String>, ClusterError
     files::read_text(path).map(Zeroizing::new)
 }
 
-fn get_unix_seconds() -> u64 {
+pub(crate) fn get_unix_seconds() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

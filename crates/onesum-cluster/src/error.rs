@@ -73,6 +73,10 @@ pub enum ClusterError {
     OldCertificates(String),
     #[error("no replica answers")]
     NoReplicaAnswers,
+    #[error("the node is not admitted: {0}")]
+    JoinRefused(String),
+    #[error("cannot join or renew the certificates: {0}")]
+    JoinFailed(String),
     #[error(
         "{0} takes uploads, so the task is not halted. A recovery aborts every round without an outcome; if the deployment was rolled back, pass --force"
     )]

@@ -17,13 +17,12 @@ use onesum_transport::pki::{
     SerialNumber, build_revocation_list, parse_serial_number, split_certificates,
 };
 use onesum_transport::{ClientTls, RevokedCertificates};
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::process::bind_lifetime_to_parent;
+use crate::process::{spawn_child, stop_child};
 use crate::{ClusterError, files, layout};
 
 const AUTHORITIES_FILE: &str = "policy/authorities.pem";
@@ -135,15 +134,7 @@ impl Member {
                 status = child.wait() => return status.map(Some).map_err(files::map_io_error("wait for", program)),
                 () = self.wait_for_change(&rules) => HANDOVER_TIMEOUT,
             };
-            if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
-                let _has_exited = kill_process(pid, Signal::TERM);
-            }
-            if timeout(stop_timeout, child.wait()).await.is_err() {
-                child
-                    .kill()
-                    .await
-                    .map_err(files::map_io_error("stop", program))?;
-            }
+            stop_child(&mut child, stop_timeout).await;
             if shutdown.is_cancelled() {
                 return Ok(None);
             }
@@ -265,12 +256,7 @@ fn add_policy_files(config: &str) -> String {
 fn start_etcd(program: &Path) -> Result<Child, ClusterError> {
     let mut command = Command::new(program);
     command.args(["--config-file", CONFIG_FILE]);
-    bind_lifetime_to_parent(&mut command);
-    let child =
-        (tokio::process::Command::from(command).spawn()).map_err(|cause| ClusterError::Spawn {
-            program: program.into(),
-            cause,
-        })?;
+    let child = spawn_child(command)?;
     if let Err(error) = write_changed_file(
         layout::ETCD_PID_FILE,
         child.id().unwrap_or_default().to_string().as_bytes(),

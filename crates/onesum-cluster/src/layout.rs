@@ -56,6 +56,8 @@ pub const DELEGATE_KEY_FILE: &str = "delegate.key";
 pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
+/// In the authority's and each permanent aggregator's directory, once there is a join token: the key that admits nodes.
+pub const JOIN_ISSUER_KEY_FILE: &str = "join-issuer.key";
 /// In the authority's directory: the signed request for the first link.
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// In the authority's directory: the last request that `onesum recover` has signed.

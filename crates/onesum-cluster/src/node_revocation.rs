@@ -28,6 +28,7 @@ pub struct RemovalReport {
 impl Deployment {
     /// Revokes the certificates in `certificate_paths` and those of the node `name`, and returns that node's role.
     /// An aggregator is removed, and the receipt key is replaced. Any other node gets new certificates.
+    /// `name` may also be a join token, or a node that has joined.
     /// The call can be repeated.
     pub async fn revoke_node(
         &mut self,
@@ -46,6 +47,7 @@ impl Deployment {
             .map(read_serial_number)
             .collect::<Result<_, _>>()?;
         let node = name.and_then(|name| self.find_placement(name));
+        let joined_serial_number = self.find_joined_serial_number(name.unwrap_or_default())?;
         let (mut role, mut written_paths) = (None, Vec::new());
         if let Some(node) = node {
             if certificate_paths.is_empty() {
@@ -58,6 +60,9 @@ impl Deployment {
                 self.open_certificate_records().revoke_node(&node)?;
                 written_paths = self.reissue_certificates(&[node])?;
             }
+        } else if let Some(serial_number) = joined_serial_number {
+            serial_numbers.push(serial_number);
+            role = Some(Role::Aggregator);
         } else if let Some(name) = name {
             let recorded = match Location::is_valid_address(name) {
                 true => self.open_certificate_records().list_recorded(name)?,
@@ -76,6 +81,9 @@ impl Deployment {
         self.open_certificate_records()
             .add_revoked(serial_numbers)?;
 
+        if role == Some(Role::Aggregator) && joined_serial_number.is_none() {
+            self.revoke_join_tokens()?;
+        }
         let receipt_key = (role == Some(Role::Aggregator))
             .then(|| self.generate_staged_key())
             .transpose()?;

@@ -88,6 +88,28 @@ impl Drop for NodeProcess {
     }
 }
 
+/// Starts `command` in this process's group. It is killed when the calling thread ends.
+pub(crate) fn spawn_child(mut command: Command) -> Result<tokio::process::Child, ClusterError> {
+    bind_lifetime_to_parent(&mut command);
+    let program = command.get_program().into();
+    (tokio::process::Command::from(command).spawn())
+        .map_err(|cause| ClusterError::Spawn { program, cause })
+}
+
+/// Asks `child` to exit, and kills it after `exit_timeout`.
+pub(crate) async fn stop_child(child: &mut tokio::process::Child, exit_timeout: Duration) {
+    // Each call fails only if the child has exited.
+    if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+        let _ = kill_process(pid, Signal::TERM);
+    }
+    if tokio::time::timeout(exit_timeout, child.wait())
+        .await
+        .is_err()
+    {
+        let _ = child.kill().await;
+    }
+}
+
 /// Waits briefly until the killed process `pid`, which is not a child, has released its ports and files.
 fn wait_for_exit(pid: &str) {
     const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -123,7 +145,7 @@ pub(crate) fn set_credentials(command: &mut Command, user: u32, group: u32, extr
     unsafe_code,
     reason = "only the child can request its parent-death signal"
 )]
-pub(crate) fn bind_lifetime_to_parent(command: &mut Command) {
+fn bind_lifetime_to_parent(command: &mut Command) {
     let parent = getpid();
     let request_death_signal = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -31,6 +31,8 @@ pub enum TransportError {
     InvalidCertificate,
     #[error("{0:?} is neither a network such as 10.0.0.0/16 nor a DNS name")]
     InvalidNetwork(String),
+    #[error("the address {0} is in none of the token's networks")]
+    NameNotPermitted(String),
     #[error("the server's threads failed: {0}")]
     Runtime(std::io::Error),
 }

@@ -14,7 +14,7 @@ use rcgen::{
     NameConstraints, PKCS_ECDSA_P256_SHA256, RevokedCertParams, date_time_ymd,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, DnsName};
+use rustls::pki_types::{CertificateDer, DnsName, UnixTime};
 use zeroize::Zeroizing;
 
 use crate::TransportError;
@@ -179,19 +179,57 @@ impl Authority {
     }
 
     /// Like [`Self::issue`], for a certificate that expires after `lifetime`. Its serial number derives from
-    /// `node_name`, so that one revocation covers every renewal.
+    /// `node_name`, so that one revocation covers every renewal. Fails if `host` is in none of the authority's networks.
     pub fn issue_expiring(
         &self,
         node_name: &str,
-        hosts: &[String],
+        host: &str,
         usage: CertificateUsage,
         lifetime: Duration,
     ) -> Result<CertifiedKey, TransportError> {
-        let mut parameters = CertificateParams::new(hosts)?;
+        let mut parameters = CertificateParams::new([host.to_owned()])?;
         parameters.serial_number = Some(derive_serial_number(node_name).to_vec().into());
         parameters.not_after =
             date_time_ymd(1970, 1, 1) + UNIX_EPOCH.elapsed().unwrap_or_default() + lifetime;
-        self.sign_leaf(parameters, usage)
+        let issued = self.sign_leaf(parameters, usage)?;
+        match self.permits_names(&issued.certificate_pem) {
+            Some(true) => Ok(issued),
+            Some(false) => Err(TransportError::NameNotPermitted(host.to_owned())),
+            None => Err(TransportError::InvalidCertificate),
+        }
+    }
+
+    /// Whether a verifier finds the names of `leaf_pem` within this authority's name constraints.
+    fn permits_names(&self, leaf_pem: &str) -> Option<bool> {
+        let [authority, leaf] = [&self.certificate_pem, leaf_pem]
+            .map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()).ok());
+        let (authority, leaf) = (authority?, leaf?);
+        let (anchors, leaf) = (
+            [webpki::anchor_from_trusted_cert(&authority).ok()?],
+            webpki::EndEntityCert::try_from(&leaf).ok()?,
+        );
+        let algorithms =
+            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        let verify_usage = |usage| {
+            leaf.verify_for_usage(
+                algorithms.all,
+                &anchors,
+                &[],
+                UnixTime::now(),
+                usage,
+                None,
+                None,
+            )
+            .is_ok()
+        };
+        Some(
+            [
+                webpki::KeyUsage::server_auth(),
+                webpki::KeyUsage::client_auth(),
+            ]
+            .into_iter()
+            .any(verify_usage),
+        )
     }
 
     fn sign_leaf(

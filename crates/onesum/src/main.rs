@@ -57,6 +57,8 @@ enum Command {
     AddAggregator(commands::add_node::Arguments),
     /// Remove an aggregator, and revoke its certificates
     RemoveAggregator(commands::add_node::RemovalArguments),
+    /// Create a token with which aggregators join by themselves
+    CreateJoinToken(commands::join::TokenArguments),
     /// Add a store to a deployment
     AddStore(commands::add_node::StoreArguments),
     /// Give a separate host a new address
@@ -105,8 +107,8 @@ enum Command {
     Restore(commands::backup::RestoreArguments),
     /// Make a restored, copied or moved ledger the task's
     Activate(commands::activate::Arguments),
-    /// Run one aggregator
-    Aggregator(commands::node::ConfinedArguments),
+    /// Run one aggregator, from its config file or with a join token
+    Aggregator(commands::join::AggregatorArguments),
     /// Run one enclave replica under its launcher
     Enclave(commands::node::Arguments),
     /// Run one blob store
@@ -205,7 +207,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(arguments) => commands::backup::run_backup(arguments),
         Command::Restore(arguments) => commands::backup::run_restore(arguments),
         Command::Activate(arguments) => commands::activate::run(arguments),
-        Command::Aggregator(arguments) => commands::node::run_aggregator(arguments),
+        Command::Aggregator(arguments) => commands::join::run_aggregator(arguments),
+        Command::CreateJoinToken(arguments) => commands::join::run_token_creation(arguments),
         Command::Enclave(arguments) => commands::node::run_enclave(arguments),
         Command::EnrolmentServer(arguments) => commands::node::run_enrolment_server(arguments),
         Command::Store(arguments) => commands::node::run_store(arguments),

@@ -92,6 +92,26 @@ impl HttpTransport {
         )
     }
 
+    /// Replaces the private authorities, if there are any, and refuses the serial numbers `revoked` from them.
+    /// After a change, no later request uses a connection or a TLS session from before.
+    pub fn update_trusted_certificates(&self, tls_authority: Option<&str>, revoked: &[[u8; 20]]) {
+        let mut pool = self.0.lock();
+        let mut settings = pool.settings.clone();
+        let (Roots::Pem(pem) | Roots::PlatformAndPem(pem)) = &mut settings.roots else {
+            return;
+        };
+        if let Some(rotated) = tls_authority {
+            rotated.clone_into(pem);
+        }
+        revoked.clone_into(&mut settings.revoked);
+        // With unusable authorities, the device could not fetch the policy that corrects them.
+        if settings != pool.settings
+            && let Ok(next) = ConnectionPool::new(settings)
+        {
+            *pool = next;
+        }
+    }
+
     fn with_roots(roots: Option<Roots>, urls: &[Url]) -> Result<Self, ClientError> {
         let roots = match roots {
             Some(roots) => roots,
@@ -148,23 +168,11 @@ impl Transport for HttpTransport {
         Ok(response.map(|body| body.into_data_stream().map_err(io::Error::other).boxed()))
     }
 
-    /// After a change, no later request uses a connection or a TLS session from before.
     fn apply_policy(&self, policy: &Policy) {
-        let mut pool = self.0.lock();
-        let mut settings = pool.settings.clone();
-        let (Roots::Pem(pem) | Roots::PlatformAndPem(pem)) = &mut settings.roots else {
-            return;
-        };
-        if let Some(rotated) = &policy.tls_authority {
-            pem.clone_from(rotated);
-        }
-        settings.revoked.clone_from(&policy.revoked_certificates);
-        // With unusable authorities, the device could not fetch the policy that corrects them.
-        if settings != pool.settings
-            && let Ok(next) = ConnectionPool::new(settings)
-        {
-            *pool = next;
-        }
+        self.update_trusted_certificates(
+            policy.tls_authority.as_deref(),
+            &policy.revoked_certificates,
+        );
     }
 }
 

@@ -13,7 +13,7 @@ use crate::output::print_line;
 pub struct RevocationArguments {
     #[command(flatten)]
     roster: roster::Arguments,
-    /// The node's name, such as aggregator-1 or store-0
+    /// The name of a node, such as aggregator-1 or store-0, or of a join token
     #[arg(required_unless_present = "certificate_files")]
     name: Option<String>,
     /// Also revoke this certificate: a load balancer's, or one that an earlier release issued on a separate host

@@ -25,6 +25,7 @@ pub mod enroll_device;
 pub mod format;
 pub mod init;
 pub mod issue_certificate;
+pub mod join;
 pub mod migrate;
 pub mod move_host;
 pub mod node;

@@ -4,14 +4,14 @@ use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, ExitStatus};
 use std::time::Duration;
 
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
-    AccessPolicy, ClusterError, Confinement, WritableDirectories, confine_node, find_etcd_program,
-    layout, measure_memory_share, read_toml, run_guarded_etcd,
+    AccessPolicy, ClusterError, Confinement, WritableDirectories, build_join_router, confine_node,
+    find_etcd_program, layout, measure_memory_share, read_toml, run_guarded_etcd,
 };
 use onesum_enrolment::{EnrolmentConfig, EnrolmentServer};
 use onesum_launcher::LauncherConfig;
@@ -74,7 +74,10 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
         builder.build_global().context("cannot start a thread")?;
     }
     let serving = serve_node(config, async |config, shutdown| {
-        onesum_aggregator::run_aggregator(config, host_share_bytes, shutdown).await
+        let routes = build_join_router(&config).await?;
+        anyhow::Ok(
+            onesum_aggregator::run_aggregator(config, host_share_bytes, routes, shutdown).await?,
+        )
     });
     runtime::block_on_threads(
         BACKGROUND_THREAD_COUNT,
@@ -148,10 +151,7 @@ pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
         return runtime::block_on_current_thread(async {
             let status =
                 run_guarded_etcd(&program, &config_path, runtime::listen_for_shutdown()?).await?;
-            Ok(status.map_or(ExitCode::SUCCESS, |status| {
-                tracing::error!("etcd exited ({status})");
-                ExitCode::FAILURE
-            }))
+            Ok(report_child_exit("etcd", status))
         });
     }
     // `onesum migrate` needs etcd before it can write that file.
@@ -164,6 +164,14 @@ pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
         .arg(config_path)
         .exec();
     Err(error).with_context(|| format!("cannot start {}", program.display()))
+}
+
+/// `status` is that of the child `name`, unless this process has stopped it.
+pub fn report_child_exit(name: &str, status: Option<ExitStatus>) -> ExitCode {
+    status.map_or(ExitCode::SUCCESS, |status| {
+        tracing::error!("{name} exited ({status})");
+        ExitCode::FAILURE
+    })
 }
 
 impl Arguments {
@@ -189,6 +197,13 @@ impl Arguments {
 }
 
 impl ConfinedArguments {
+    pub fn new(config: PathBuf, allow_unconfined: bool) -> Self {
+        Self {
+            node: Arguments { config },
+            allow_unconfined,
+        }
+    }
+
     /// Confinement covers only threads that start afterwards, so this must precede the runtime.
     fn confine_process(&self, policy: &AccessPolicy) -> Result<WritableDirectories, ClusterError> {
         match confine_node(policy) {

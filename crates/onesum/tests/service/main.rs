@@ -18,6 +18,7 @@ mod distance;
 mod enrolment;
 mod harness;
 mod histories;
+mod join_tokens;
 mod joins;
 mod ledger_copies;
 mod limits;
