@@ -72,6 +72,12 @@ def verify_chain(trust: Trust, chain: Chain) -> Trust:
     if chain.policy:
         verify_policy(chain.policy, [signed.link for signed in chain.links])
     require(
+        trust.genesis_digest in (None, genesis.link.digest)
+        or chain.links[-1].link.recovery_count > 0,
+        "chain_genesis",
+        "the chain's genesis is not the trust file's genesis_digest",
+    )
+    require(
         file_task.version > 1
         and genesis.spec_digests[:1] == [file_task.spec_digest]
         and all(file_task.digest in signed.link.boundaries for signed in chain.links),
@@ -237,6 +243,7 @@ def _read_signed_link(reader: Reader) -> SignedLink:
         # A task's other fields only propose its boundary.
         spec_digests = reader.read_list(lambda: reader.read_bytes(80)[:32])
         reader.read_bytes(32 * reader.read_tag("delegate_key", 2))
+        reader.read_bytes(32)  # nonce
     elif kind is LinkKind.RECOVERY:
         reader.read_bytes(32)  # base_digest
         absent_indexes = reader.read_list(lambda: reader.read_integer(1))

@@ -31,6 +31,7 @@ class Trust:
     url_key: bytes
     owner_keys: list[bytes]
     trainer_keys: list[bytes]
+    genesis_digest: bytes | None = None
     # That of the verified chain.
     policy: SignedPolicy | None = None
 
@@ -57,6 +58,7 @@ def parse_trust(content: bytes) -> Trust:
         url_key=table.take_bytes("url_key", 16) if version >= 2 else b"",
         owner_keys=table.take_list("owner_keys", OWNER_COUNT) if version >= 2 else [],
         trainer_keys=table.take_list("trainer_keys") if version >= 2 else [],
+        genesis_digest=table.take_bytes("genesis_digest") if "genesis_digest" in table else None,
     )
     for name in ("tls_authority", "schema"):
         if name in table:

@@ -1,5 +1,7 @@
 """Checks every version's epochs.json against the specification."""
 
+from dataclasses import replace
+
 import pytest
 from test_protocol_vectors import TRUST, verify_result
 from vectors import EPOCHS, EPOCHS_V2, TRUST_V2, Case, find_failing_check, get_bytes
@@ -26,6 +28,8 @@ def parametrize_cases(field: str) -> pytest.MarkDecorator:
 
 
 def verify_chain(trust: Trust, case: Case, field: str = "epochs") -> Trust:
+    if "genesis_digest" in case:
+        trust = replace(trust, genesis_digest=get_bytes(case, "genesis_digest"))
     return links.verify_chain(trust, links.decode_chain(get_bytes(case, field)))
 
 

@@ -48,6 +48,10 @@ pub enum AdminError {
         spare_count: usize,
         replica_count: u8,
     },
+    #[error(
+        "no replica has a ledger mark, and {id} may hold the only copy of a later cluster map, but does not answer ({reason}); start it, or declare it lost with --without-store {id}"
+    )]
+    StoreUnasked { id: StoreId, reason: String },
     #[error("cannot use the storage plan {path}: {reason}")]
     Plan { path: PathBuf, reason: String },
     #[error("the storage plan lists {0} twice")]

@@ -15,6 +15,8 @@ use onesum_transport::TransportError;
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each message documents its variant")]
 pub enum ClusterError {
+    #[error("cannot fetch the chain")]
+    ChainUnavailable(#[source] Box<onesum_client::ClientError>),
     #[error("{0}")]
     InvalidOption(String),
     #[error(transparent)]

@@ -247,6 +247,7 @@ impl NewDeployment {
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
             has_models: Some(resolve_has_models(options)),
+            genesis_digest: None,
             schema: options.schema_json.clone(),
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],

@@ -62,6 +62,8 @@ pub const JOIN_ISSUER_KEY_FILE: &str = "join-issuer.key";
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// In the authority's directory: the last request that `onesum recover` has signed.
 pub const RECOVERY_FILE: &str = "recovery.bin";
+/// In the authority's directory: the chain after the last change of the roster or the policy.
+pub const CHAIN_FILE: &str = "chain.bin";
 /// In the authority's directory: the last request for a roster change, with the chain before it.
 pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
 /// In the authority's directory: every node's address after the last `onesum move-host`.

@@ -25,6 +25,7 @@
 
 mod access;
 mod certificate_records;
+mod chain_file;
 mod cluster;
 mod confinement;
 mod delegates;

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use onesum_admin::{Admin, AdminError};
 use onesum_client::read_trust_file;
 use onesum_launcher::{LauncherConfig, PermitScope, grant_permit, read_permitted_count};
-use onesum_log::RecoveryBase;
 use onesum_protocol::{Document, EpochChain, LinkChain, LinkKind, LinkProposal, Trust};
 use onesum_quorum::LinkRequest;
 use onesum_state::retry::RETRY_INTERVAL;
@@ -37,17 +36,14 @@ pub fn permit_link(config_path: &Path, request_path: &Path) -> Result<LinkPropos
     };
     let (links, owner_votes) = match &request {
         LinkRequest::Recovery {
-            base: RecoveryBase::State { certified, .. },
-            owner_votes,
-            ..
-        } => (&certified.links[..], owner_votes),
-        LinkRequest::Recovery { owner_votes, .. }
-        | LinkRequest::RosterChange { owner_votes, .. } => (chain.links(), owner_votes),
+            base, owner_votes, ..
+        } => (base.list_links(), owner_votes),
+        LinkRequest::RosterChange { owner_votes, .. } => (chain.links().to_vec(), owner_votes),
     };
     let proposal = request.to_proposal();
     let verify_owners = || {
         let chain = LinkChain::new(trust.to_anchor().ok()?)
-            .verify_replacement(links)
+            .verify_replacement(&links)
             .ok()?;
         chain.verify_proposal(&proposal, owner_votes).ok()
     };

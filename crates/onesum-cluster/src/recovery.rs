@@ -11,15 +11,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use onesum_admin::Admin;
+use onesum_admin::{Admin, OwnerRecords};
 use onesum_protocol::Task;
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
-use onesum_storage::{LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume};
+use onesum_storage::{
+    ClusterMap, LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume,
+};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::access::open_directory_volume;
+use crate::chain_file::read_chain;
 use crate::files;
 use crate::ledger_connection::LedgerConnection;
 use crate::owners::{read_request, store_request};
@@ -34,6 +37,8 @@ pub struct RecoveryOptions {
     pub owner_key_files: Vec<PathBuf>,
     /// The replicas that are declared lost: at most one of four, or two of six. They may join later.
     pub absent_indexes: Vec<u8>,
+    /// The stores that are declared lost, and need not answer.
+    pub lost_store_ids: Vec<StoreId>,
     /// Whether to recover although an aggregator takes uploads, or only awaits `onesum restore`.
     pub is_forced: bool,
 }
@@ -83,26 +88,30 @@ impl Deployment {
             return Err(ClusterError::RestoreRequired("this deployment".into()));
         }
         let path = self.authority_directory.join(layout::RECOVERY_FILE);
-        let mut known_request = path.exists().then(|| read_request(&path)).transpose()?;
+        let open_local = |address: &_| self.open_own_volume(access, address).ok().flatten();
+        let lost_ids = &options.lost_store_ids;
+        let search = admin.find_later_map(&inspection, absent_indexes, lost_ids, &open_local);
+        let later_map = search.await?;
+        let mut records = OwnerRecords {
+            request: path.exists().then(|| read_request(&path)).transpose()?,
+            chain: read_chain(&self.authority_directory)?,
+        };
         let permitted_count = self.read_permitted_count();
         let request = loop {
-            let signing = admin.sign_recovery(
-                owner_keys.each_ref(),
-                known_request.as_ref(),
-                &inspection,
-                absent_indexes,
-            );
+            let signing =
+                admin.sign_recovery(owner_keys.each_ref(), &records, &inspection, absent_indexes);
             let request = signing.await?;
             // A host can remember an attempt that a restored ledger and authority lack.
             if Some(request.to_proposal().recovery_count) > permitted_count {
                 break request;
             }
-            known_request = Some(request);
+            records.request = Some(request);
         };
         // Stored first, so that no later recovery has this one's recovery_count.
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;
-        let excluded_stores = self.begin_recovery(&admin, access, &request).await?;
+        let excluded_stores =
+            (self.begin_recovery(&admin, access, &request, later_map.as_ref())).await?;
         let trust = (self.complete_link(&admin, || request_permits(&path)).await)
             .map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
         Ok(RecoveryReport {
@@ -118,13 +127,10 @@ impl Deployment {
         admin: &Admin,
         access: &ClusterAccess,
         request: &LinkRequest,
+        later_map: Option<&ClusterMap>,
     ) -> Result<Vec<(StoreId, StoreAddress)>, ClusterError> {
-        let mut own_volumes = Vec::new();
-        for store in admin.read_map().await?.stores.values() {
-            own_volumes.extend(self.open_own_volume(access, &store.address).ok().flatten());
-        }
         let mut excluded_stores = Vec::new();
-        for (id, store) in admin.begin_recovery(request, &own_volumes).await?.stores {
+        for (id, store) in admin.begin_recovery(request, later_map).await?.stores {
             let adopt_store = async {
                 let Some(volume) = self.open_own_volume(access, &store.address)? else {
                     return Ok(false);

@@ -10,6 +10,7 @@ use onesum_fs::ignore_not_found;
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Policy, Roster, SigningKey, Trust};
 use onesum_quorum::LinkRequest;
 
+use crate::chain_file::store_chain;
 use crate::files::{self, Mode};
 use crate::ledger_connection::LedgerConnection;
 use crate::replica_inspection::{StartedReplica, wait_for_started_replicas};
@@ -67,6 +68,7 @@ impl RosterChangeFile {
 pub(crate) struct ReplicaSession {
     pub admin: Admin,
     owner_keys: [SigningKey; OWNER_THRESHOLD],
+    authority_directory: PathBuf,
     _started: Vec<StartedReplica>,
     _connection: LedgerConnection,
 }
@@ -78,9 +80,9 @@ impl ReplicaSession {
         edit: impl FnOnce(&mut Policy),
     ) -> Result<Trust, ClusterError> {
         let ledger = self.admin.verify_ledger().await?;
-        Ok(ledger
-            .change_policy(self.owner_keys.each_ref(), edit)
-            .await?)
+        let trust = (ledger.change_policy(self.owner_keys.each_ref(), edit)).await?;
+        store_chain(&self.authority_directory, &trust)?;
+        Ok(trust)
     }
 }
 
@@ -112,6 +114,7 @@ impl Deployment {
         Ok(ReplicaSession {
             admin,
             owner_keys,
+            authority_directory: self.authority_directory.clone(),
             _started: started,
             _connection: connection,
         })
@@ -140,7 +143,7 @@ impl Deployment {
             .map_err(|error| ClusterError::RosterChangeIncomplete(error.into()))?;
         // A command on a copy of the authority's directory can replace the pending link.
         match file.request.is_in_chain(&trust) {
-            true => Ok(()),
+            true => store_chain(&self.authority_directory, &trust),
             false => Err(ClusterError::RosterChangeIncomplete(
                 AdminError::OutdatedRequest.into(),
             )),

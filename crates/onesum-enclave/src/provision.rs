@@ -11,11 +11,30 @@ use crate::sealing::{Sealer, UnsealedState};
 use crate::state::DurableState;
 use crate::{EarlierState, Secret, StartError, UnsealError};
 
+/// The link proposals, by digest, to which the host's administrator has consented.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Permits {
+    /// The one that the replica may sign or vote for, until that link is sealed.
+    pub unused: Option<Digest>,
+    /// Each recent genesis or recovery, also after its use. The replica may follow its log.
+    pub recoveries: Vec<Digest>,
+}
+
+impl Permits {
+    /// Replaces `unused`, as a command on the host does.
+    #[cfg(feature = "testing")]
+    pub fn grant_permit(&mut self, permit: Option<Digest>) {
+        self.unused = permit;
+        let new_digest = permit.filter(|digest| !self.recoveries.contains(digest));
+        self.recoveries.extend(new_digest);
+    }
+}
+
 /// What the host knows about a start, and no sealed state can show.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct HostEvidence {
-    /// The digest of the link proposal that the host's administrator permits.
-    pub permit: Option<Digest>,
+    /// What the host's administrator permits.
+    pub permits: Permits,
     /// Whether the host cannot tell [`StoredState::Current`] from a reverted snapshot.
     pub is_state_unconfirmed: bool,
 }

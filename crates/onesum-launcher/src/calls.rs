@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 pub(crate) struct Call {
     pub request: Bytes,
     pub caller: Caller,
-    /// A [`HostFrame::Permit`] that precedes the request.
+    /// A [`HostFrame::Permits`] that precedes the request.
     pub permit: Option<HostFrame>,
 }
 

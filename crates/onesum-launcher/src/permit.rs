@@ -2,7 +2,8 @@
 //!
 //! Voting keys outlive disks, so an empty replica cannot tell a new deployment from a lost disk, nor
 //! a first recovery from a repeated one. The launcher erases the permit once its link is sealed, and a
-//! second file records the highest `recovery_count` that the host has permitted.
+//! second file records the recoveries that the host has permitted. Only the permit lets the replica sign
+//! a link. The record lets it follow one, also after the loss of its disk or a later permit.
 
 use std::fs;
 use std::io;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_enclave::Permits;
 use onesum_fs::{
     Binding, erase_file, get_parent_directory, ignore_not_found, read_bound_file,
     replace_bound_file, replace_file,
@@ -30,6 +32,9 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// More than a valid file holds.
 const MAX_FILE_BYTES: u64 = 256;
+
+/// Bounds the record. The log in service began with its last item, unless later attempts were abandoned.
+const MAX_RECORDED_COUNT: usize = 64;
 
 /// Where a permit is valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,11 +75,21 @@ impl Document for Permit {
 struct PermittedRecovery {
     recovery_count: u32,
     proposal_digest: Digest,
+    /// The proposals that it permitted before, oldest first.
+    earlier_digests: Vec<Digest>,
+}
+
+impl PermittedRecovery {
+    fn into_digests(mut self) -> Vec<Digest> {
+        self.earlier_digests.push(self.proposal_digest);
+        self.earlier_digests
+    }
 }
 
 impl Document for PermittedRecovery {
     const NAME: &'static str = "permitted recovery";
     const MAGIC: [u8; 4] = *b"1SPR";
+    const VERSION: u8 = 2;
 }
 
 /// Durably permits the replica of `platform_secret` to sign or adopt the link of `proposal`. The
@@ -109,16 +124,19 @@ pub fn grant_permit(
 
 /// Returns the highest `recovery_count` that [`grant_permit`] has permitted for `platform_secret`.
 pub fn read_permitted_count(platform_secret: &Path) -> Result<Option<u32>, LauncherError> {
-    Ok(read_record(platform_secret)?.map(|record| record.recovery_count))
+    Ok(read_record(&get_record_path(platform_secret))?.map(|record| record.recovery_count))
 }
 
 /// The count is durable before the permit, so a crash can only waste one.
 fn record_count(platform_secret: &Path, proposal: &LinkProposal) -> Result<(), LauncherError> {
-    let new_record = PermittedRecovery {
+    let path = get_record_path(platform_secret);
+    let held_record = read_record(&path)?;
+    let mut new_record = PermittedRecovery {
         recovery_count: proposal.recovery_count,
         proposal_digest: proposal.digest(),
+        earlier_digests: Vec::new(),
     };
-    if let Some(record) = read_record(platform_secret)?
+    if let Some(record) = &held_record
         && record.recovery_count >= new_record.recovery_count
     {
         let permit_file = PermitFile::new(platform_secret);
@@ -132,17 +150,19 @@ fn record_count(platform_secret: &Path, proposal: &LinkProposal) -> Result<(), L
             return Err(LauncherError::RecoveryCountPermitted { recovery_count });
         }
     }
-    let path = get_record_path(platform_secret);
+    let mut digests = held_record.map_or_else(Vec::new, PermittedRecovery::into_digests);
+    digests.retain(|digest| *digest != new_record.proposal_digest);
+    new_record.earlier_digests =
+        digests.split_off(digests.len().saturating_sub(MAX_RECORDED_COUNT));
     (replace_file(&path, &new_record.to_bytes()))
         .and_then(|()| copy_directory_owner(&path))
         .map_err(map_file_error("write", &path))
 }
 
-fn read_record(platform_secret: &Path) -> Result<Option<PermittedRecovery>, LauncherError> {
-    let path = get_record_path(platform_secret);
-    let read_result = fs::read(&path)
+fn read_record(path: &Path) -> Result<Option<PermittedRecovery>, LauncherError> {
+    let read_result = fs::read(path)
         .and_then(|bytes| PermittedRecovery::from_bytes(&bytes).map_err(io::Error::other));
-    ignore_not_found(read_result).map_err(map_file_error("read", &path))
+    ignore_not_found(read_result).map_err(map_file_error("read", path))
 }
 
 fn get_record_path(platform_secret: &Path) -> PathBuf {
@@ -158,6 +178,7 @@ fn copy_directory_owner(path: &Path) -> io::Result<()> {
 #[derive(Clone)]
 pub(crate) struct PermitFile {
     pub path: PathBuf,
+    record_path: PathBuf,
     /// Where the host remembers the used permits, if it can.
     pub memory_directory: Option<PathBuf>,
     /// The last invalid permit that was logged.
@@ -168,13 +189,23 @@ impl PermitFile {
     pub fn new(platform_secret: &Path) -> Self {
         Self {
             path: platform_secret.with_extension("permit"),
+            record_path: get_record_path(platform_secret),
             memory_directory: None,
             reported_id: Arc::default(),
         }
     }
 
+    /// Reads the permit and the record.
+    pub fn read_permits(&self) -> Result<Permits, LauncherError> {
+        Ok(Permits {
+            unused: (self.read_permitted_digest()).map_err(map_file_error("read", &self.path))?,
+            recoveries: read_record(&self.record_path)?
+                .map_or_else(Vec::new, PermittedRecovery::into_digests),
+        })
+    }
+
     /// Returns the proposal digest in the permit, unless that is missing, copied, expired or used.
-    pub fn read_permitted_digest(&self) -> io::Result<Option<Digest>> {
+    fn read_permitted_digest(&self) -> io::Result<Option<Digest>> {
         let Some((permit, is_valid)) = self.read_permit()? else {
             return Ok(None);
         };
@@ -272,5 +303,11 @@ mod tests {
             ));
             grant(&change).unwrap();
         }
+        let expected = Permits {
+            unused: Some(change.digest()),
+            recoveries: vec![first.digest(), second.digest()],
+        };
+        let permits = PermitFile::new(&secret_path).read_permits();
+        assert_eq!(permits.unwrap(), expected);
     }
 }

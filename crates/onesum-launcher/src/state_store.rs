@@ -55,8 +55,7 @@ impl StateStore {
         };
         let (stored_state, is_state_unconfirmed) = store.check_state(stored_state);
         let evidence = HostEvidence {
-            permit: (store.permit_file.read_permitted_digest())
-                .map_err(map_file_error("read", &store.permit_file.path))?,
+            permits: store.permit_file.read_permits()?,
             is_state_unconfirmed,
         };
         Ok((store, stored_state, evidence))

@@ -156,6 +156,7 @@ async fn copied_deployment_runs_only_after_a_permitted_recovery() {
     let [recovery, other] = [1, 2].map(|nonce_byte| {
         let base = RecoveryBase::State {
             certified: certified.clone(),
+            extension: Default::default(),
             absent_indexes: Vec::new(),
             nonce: [nonce_byte; 32],
         };

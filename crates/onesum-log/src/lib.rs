@@ -30,7 +30,7 @@ pub use message::{Refusal, Reply, Request, Response};
 pub use offer::{Offer, OfferError, OfferStatement};
 pub use proposer::{Call, Decision, Proposer};
 pub use record::RecordError;
-pub use recovery::{RecoveryBase, RecoveryError, RecoveryRequest};
+pub use recovery::{BaseExtension, RecoveryBase, RecoveryError, RecoveryRequest};
 pub use replica::{Host, Replica, ReplicaConfig, Transition};
 pub use state::{LogState, TaskState};
 pub use successor::{StateVote, Successor};

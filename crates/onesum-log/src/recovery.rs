@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, ChainError, Genesis, GenesisTask, Hashable, LinkChain, LinkKind, LinkProposal,
-    MAX_TASK_COUNT, MigrationRequired, Outcome, Roster, RosterError, RoundNumber, TaskId, Trust,
-    TrustAnchor, Vote,
+    Certificate, ChainError, Digest, EpochChain, Genesis, GenesisTask, Hashable, LinkChain,
+    LinkKind, LinkProposal, MAX_TASK_COUNT, MigrationRequired, Outcome, Roster, RosterError,
+    RoundNumber, SignedLink, SignedPolicy, TaskId, Trust, TrustAnchor, Vote,
 };
 
 use crate::offer::apply_offers;
@@ -31,12 +31,66 @@ pub enum RecoveryBase {
     State {
         /// The latest state that the owners can find.
         certified: Box<CertifiedState>,
+        /// What the owners know of the states after it.
+        extension: BaseExtension,
         /// The replicas that take no part, in strictly ascending order.
         absent_indexes: Vec<u8>,
         /// Random, so that two copies of one deployment recover to different links.
         nonce: [u8; 32],
     },
 }
+
+/// The parts of a lost state that survive in a chain document, such as a device's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BaseExtension {
+    /// The links that follow those of the base state.
+    pub links: Vec<SignedLink>,
+    /// It replaces the base state's policy, if it is later.
+    pub policy: Option<Box<SignedPolicy>>,
+}
+
+impl BaseExtension {
+    /// Verifies the extension of `base`, and returns the state, chain and outcomes that a recovery continues.
+    fn apply_to(&self, base: &VerifiedState) -> Result<BaseParts, StateError> {
+        let CertifiedState {
+            mut state,
+            mut outcomes,
+            links,
+            ..
+        } = base.certified().clone();
+        let links = [&links[..], &self.links].concat();
+        let chain = base.chain().verify_replacement(&links)?;
+        let chain = chain.with_policy(self.policy.as_deref())?;
+        let build_chain = |policy| EpochChain::from_links(links.clone()).with_policy(policy);
+        let merged =
+            build_chain(chain.policy().cloned()).keep_later_policy(&build_chain(state.policy));
+        state.policy = merged.policy().cloned();
+        if let Some(SignedLink { link, .. }) = self.links.last() {
+            state.roster = link.proposal.roster.clone();
+            state.log_index = state.log_index.max(link.log_index);
+            state.deleted_tasks.clear();
+            // The link decides which rounds precede it, also if the base state is of a fork.
+            state.tasks.retain(|&task_id, task| {
+                let Some(boundary) = link.find_boundary(task_id) else {
+                    return false;
+                };
+                task.has_outcome &= task.last_outcome_digest == boundary.last_outcome_digest;
+                (task.next_round, task.last_outcome_digest) =
+                    (boundary.first_round, boundary.last_outcome_digest);
+                true
+            });
+            outcomes.retain(|task_id, _| {
+                state
+                    .tasks
+                    .get(task_id)
+                    .is_some_and(|task| task.has_outcome)
+            });
+        }
+        Ok((state, chain, outcomes))
+    }
+}
+
+type BaseParts = (LogState, LinkChain, BTreeMap<TaskId, Certificate<Outcome>>);
 
 impl RecoveryBase {
     /// Describes the genesis of the new deployment of `trust`.
@@ -67,6 +121,18 @@ impl RecoveryBase {
         self
     }
 
+    /// Lists the links that precede the new one. They are unverified.
+    pub fn list_links(&self) -> Vec<SignedLink> {
+        match self {
+            Self::Genesis { .. } => Vec::new(),
+            Self::State {
+                certified,
+                extension,
+                ..
+            } => [&certified.links[..], &extension.links].concat(),
+        }
+    }
+
     /// Returns what the owners sign and the hosts permit. An attempt that any replica has signed
     /// uses up its `recovery_count`, so the next attempt, also at a genesis, needs a higher one.
     pub fn to_proposal(&self, recovery_count: u32) -> LinkProposal {
@@ -80,16 +146,23 @@ impl RecoveryBase {
             ),
             Self::State {
                 certified,
+                extension,
                 absent_indexes,
                 nonce,
             } => {
                 let state = &certified.state;
                 let kind = LinkKind::Recovery {
-                    base_digest: state.digest(),
+                    base_digest: Digest::hash_in_context(
+                        "onesum v3 recovery base",
+                        &(state.digest(), &extension.policy),
+                    ),
                     absent_indexes: absent_indexes.clone(),
                     nonce: *nonce,
                 };
-                (state.link_digest, &state.roster, kind)
+                match extension.links.last() {
+                    Some(last) => (last.link.digest(), &last.link.proposal.roster, kind),
+                    None => (state.link_digest, &state.roster, kind),
+                }
             }
         };
         LinkProposal {
@@ -124,12 +197,16 @@ impl RecoveryRequest {
                 let state = build_initial_state(roster, genesis)?;
                 (state, LinkChain::new(anchor.clone()), BTreeMap::new())
             }
-            RecoveryBase::State { certified, .. } => {
+            RecoveryBase::State {
+                certified,
+                extension,
+                ..
+            } => {
                 let base = VerifiedState::verify(anchor, certified)?;
-                let mut state = certified.state.clone();
+                let (mut state, chain, outcomes) = extension.apply_to(&base)?;
                 state.log_index = state.log_index.saturating_add(1);
                 state.epoch = state.epoch.saturating_add(1);
-                (state, base.chain().clone(), certified.outcomes.clone())
+                (state, chain, outcomes)
             }
         };
         let proposal = self.base.to_proposal(self.recovery_count);

@@ -382,17 +382,14 @@ impl Replica {
             _ => require_permit(host, recovery.proposal_digest)?,
         }
         if let Some(held) = self.state() {
-            let base = match &request.base {
-                RecoveryBase::State { certified, .. }
-                    if !held.state().is_later_than(&certified.state) =>
-                {
-                    certified
-                }
-                _ => return Err(report_later_state(held)),
-            };
+            if !matches!(&request.base, RecoveryBase::State { certified, .. }
+                if !held.state().is_later_than(&certified.state))
+            {
+                return Err(report_later_state(held));
+            }
             (held
                 .chain()
-                .check_recovery_base(&base.links, request.recovery_count))
+                .check_recovery_base(&request.base.list_links(), request.recovery_count))
             .map_err(RecoveryError::from)?;
         } else if let RecoveryBase::Genesis {
             genesis,

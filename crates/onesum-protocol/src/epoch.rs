@@ -159,11 +159,12 @@ impl EpochChain {
         }
     }
 
-    /// Returns this successor of `held` with the later of their policies. Only a recovery, whose base may be
-    /// an old state, can lower the policy. Both chains must be verified.
+    /// Returns this chain with the policy of `held`, if that names one of its links and is not earlier than
+    /// its own. Both chains must be verified.
     #[must_use]
     pub fn keep_later_policy(self, held: &Self) -> Self {
-        match self.epoch_rank() == held.epoch_rank() && self.rank_policy() <= held.rank_policy() {
+        let held_rank = held.policy().and_then(|signed| signed.rank(self.links()));
+        match held_rank.is_some() && held_rank >= self.rank_policy() {
             true => self.with_policy(held.policy().cloned()),
             false => self,
         }
@@ -366,9 +367,20 @@ impl Trust {
     }
 
     /// Like [`Self::with_epochs`], for links that are already verified.
+    ///
+    /// The link of `genesis_digest` counts as a held chain: only one that the owners have recovered replaces it.
     pub fn with_chain(&self, chain: &LinkChain) -> Result<Self, EpochError> {
         if self.to_anchor().as_ref() != Ok(chain.anchor()) {
             return Err(EpochError::OtherTask);
+        }
+        if let (Some(pinned_digest), Some(genesis), Some(last)) = (
+            self.genesis_digest,
+            chain.links().first(),
+            chain.links().last(),
+        ) && genesis.link.digest() != pinned_digest
+            && last.link.proposal.recovery_count == 0
+        {
+            return Err(EpochError::OtherGenesis);
         }
         Ok(Self {
             task: self.task.with_chain(chain)?,
@@ -399,6 +411,10 @@ pub enum EpochError {
     InvalidPolicy(#[from] PolicyError),
     #[error("the chain is not that of the trust file's task")]
     OtherTask,
+    #[error(
+        "the chain's genesis is not the trust file's genesis_digest, so the service is a second installation; its operator must stop it, or run `onesum recover --force`"
+    )]
+    OtherGenesis,
     #[error("the chain has {0} epochs of an earlier release; the limit is {MAX_EPOCH_COUNT}")]
     TooLong(usize),
     #[error("epoch {0} does not follow the preceding epoch of the trust file's task")]

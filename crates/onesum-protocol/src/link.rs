@@ -50,6 +50,9 @@ pub struct Genesis {
     pub tasks: Vec<GenesisTask>,
     /// A delegate without limits, until the first policy. A policy can only follow the genesis.
     pub delegate_key: Option<PublicKey>,
+    /// Zero in the first attempt. It is random in each later one, so that two copies of one deployment
+    /// propose different links.
+    pub nonce: [u8; 32],
 }
 
 impl Genesis {
@@ -76,6 +79,7 @@ impl Genesis {
             earlier_epochs: task.to_chain().legacy_epochs().to_vec(),
             tasks: vec![first_task],
             delegate_key: None,
+            nonce: [0; 32],
         }
     }
 }

@@ -105,6 +105,7 @@ impl Fixture {
             owner_keys: list_public_keys(&owner_keys),
             trainer_keys: vec![trainer_key.public_key()],
             has_models: None,
+            genesis_digest: None,
             schema: None,
             platform_keys: list_public_keys(&platform_keys),
             measurements: vec![Digest(derive_seed("measurement", 0))],

@@ -49,6 +49,10 @@ pub struct Trust {
     /// is published. A task from before release 0.5 has only the digest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schema: Option<String>,
+    /// The digest of the deployment's genesis link. A copy of the hosts' directories can sign another
+    /// genesis with the same round numbers, which this excludes: see [`Self::with_chain`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub genesis_digest: Option<Digest>,
     /// The task: epoch 0 in the file, and a later one after [`Self::with_epochs`].
     pub task: Task,
 }

@@ -52,7 +52,8 @@ pub use onesum_enclave::message::{
     Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,
 };
 pub use onesum_log::{
-    CertifiedState, CommandError, RecoveryBase, TaskChangeError, TaskPlan, VerifiedState,
+    BaseExtension, CertifiedState, CommandError, RecoveryBase, TaskChangeError, TaskPlan,
+    VerifiedState,
 };
 pub use quorum::Quorum;
 pub use release::ReleasedSums;

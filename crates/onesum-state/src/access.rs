@@ -147,11 +147,15 @@ impl ClusterAccess {
         Ok(receipt_key)
     }
 
-    /// Reads the trust file, which has no link.
+    /// Reads the trust file, which has no link. Its `genesis_digest` is for devices: a second installation
+    /// must be able to recover.
     pub fn load_trust(&self) -> Result<Trust, StateError> {
         let text =
             std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;
-        Trust::from_toml(&text).map_err(describe_file_error(&self.trust))
+        Ok(Trust {
+            genesis_digest: None,
+            ..Trust::from_toml(&text).map_err(describe_file_error(&self.trust))?
+        })
     }
 
     /// Opens the ledger without reading it. This creates no file.

@@ -49,6 +49,8 @@ enum Command {
     /// Create, list, reshape and retire tasks, and choose who may
     #[command(subcommand)]
     Task(commands::task::Command),
+    /// Bind the devices' trust file to the running installation of separate hosts
+    PinGenesis(commands::pin_genesis::Arguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Get a device's credential from an enrolment server
@@ -173,6 +175,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Format(arguments) => commands::format::run(arguments),
         Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
+        Command::PinGenesis(arguments) => commands::pin_genesis::run(arguments),
         Command::Permit(arguments) => commands::recover::run_permit(arguments),
         Command::Task(command) => commands::task::run(command),
         Command::Enroll(arguments) => commands::enroll::run(arguments),

@@ -9,22 +9,27 @@ use onesum_state::blobs::build_outcome_group_directory;
 use onesum_state::ledger::{Head, build_ledger_start, run_transaction};
 use onesum_state::recovery::LedgerMarks;
 use onesum_storage::{
-    BlobError, BlobStore, ClusterMap, StoreAddress, Transaction, Volume, VolumeLabel, read_maps,
+    BlobError, BlobStore, ClusterMap, StoreAddress, StoreId, Transaction, Volume, VolumeLabel,
+    read_maps,
 };
 
-use crate::Admin;
 use crate::activation::Register;
 use crate::error::{AdminError, Result};
 use crate::recovery::derive_cluster_id;
 use crate::stores::run_volume_call;
+use crate::{Admin, ReplicaInspection};
 
 /// What the volumes at some addresses hold.
 #[derive(Default)]
 struct Survey {
     /// `Err` says why the address has no usable volume.
     labels: BTreeMap<StoreAddress, Result<VolumeLabel, String>>,
+    /// The addresses that answered without a label.
+    unlabelled: Vec<StoreAddress>,
     maps: Vec<ClusterMap>,
 }
+
+type LocalOpener<'a> = &'a (dyn Fn(&StoreAddress) -> Option<Arc<dyn Volume>> + Sync);
 
 impl Admin {
     /// Gives an empty ledger the latest map whose stores exist. The replicas may later name another.
@@ -127,34 +132,57 @@ impl Admin {
         Ok(())
     }
 
-    /// Returns the latest map that continues `own` and that its stores or `local_volumes` hold, or else `own`.
-    pub(crate) async fn find_latest_map(
+    /// Returns the map that a recovery must continue, if the ledger has lost a change of its own. Unless a
+    /// replica outside `absent_indexes` has a ledger mark, only the stores can show that, and a single one
+    /// may hold the change. So each store outside `lost_ids` must answer.
+    ///
+    /// `open_local` returns the disk of a store server, which then need not run.
+    pub async fn find_later_map(
         &self,
-        own: &ClusterMap,
-        local_volumes: &[Arc<dyn Volume>],
-    ) -> ClusterMap {
-        let mut maps = self.survey_stores(Some(own), &[]).await.maps;
-        for volume in local_volumes {
-            maps.extend(
-                run_volume_call(read_maps(&**volume))
-                    .await
-                    .into_iter()
-                    .flatten(),
-            );
+        inspection: &ReplicaInspection,
+        absent_indexes: &[u8],
+        lost_ids: &[StoreId],
+        open_local: LocalOpener<'_>,
+    ) -> Result<Option<ClusterMap>> {
+        let has_mark = (inspection.list_records())
+            .filter(|(index, _)| !absent_indexes.contains(index))
+            .any(|(_, records)| records.is_member && records.ledger_mark.is_some());
+        if has_mark {
+            return Ok(None);
         }
-        (maps.into_iter())
+        let own = &self.read_map().await?;
+        let survey = self.survey_volumes(Some(own), &[], open_local).await;
+        let later = (survey.maps.into_iter())
             .filter(|map| map.cluster_id == own.cluster_id || share_volume(map, own))
             .filter(|map| map.version > own.version)
             // Of two commands with one version, one has failed. This choice deletes no result.
-            .max_by_key(|map| (map.version, map.task.retained_rounds))
-            .unwrap_or_else(|| own.clone())
+            .max_by_key(|map| (map.version, map.task.retained_rounds));
+        for (&id, store) in &later.as_ref().unwrap_or(own).stores {
+            if let Some(Err(reason)) = survey.labels.get(&store.address)
+                && !survey.unlabelled.contains(&store.address)
+                && !lost_ids.contains(&id)
+            {
+                let reason = reason.clone();
+                return Err(AdminError::StoreUnasked { id, reason });
+            }
+        }
+        Ok(later)
     }
 
-    /// Reads the volumes at `addresses` and those of `saved_map`, and then those that their latest maps name.
     async fn survey_stores(
         &self,
         saved_map: Option<&ClusterMap>,
         addresses: &[StoreAddress],
+    ) -> Survey {
+        self.survey_volumes(saved_map, addresses, &|_| None).await
+    }
+
+    /// Reads the volumes at `addresses` and those of `saved_map`, and then those that their latest maps name.
+    async fn survey_volumes(
+        &self,
+        saved_map: Option<&ClusterMap>,
+        addresses: &[StoreAddress],
+        open_local: LocalOpener<'_>,
     ) -> Survey {
         let mut survey = Survey {
             maps: Vec::from_iter(saved_map.cloned()),
@@ -168,8 +196,17 @@ impl Admin {
         while !pending.is_empty() {
             pending.sort();
             pending.dedup();
-            let results = join_all(pending.iter().map(|address| self.read_volume(address))).await;
+            let results = join_all(
+                pending
+                    .iter()
+                    .map(|address| self.read_volume(address, open_local(address))),
+            )
+            .await;
             for (address, result) in std::mem::take(&mut pending).into_iter().zip(results) {
+                if matches!(result, Ok(None)) {
+                    survey.unlabelled.push(address.clone());
+                }
+                let result = result.and_then(|found| Ok(found.ok_or("the volume has no label")?));
                 let label = result.map(|(label, maps)| {
                     pending.extend(maps.first().into_iter().flat_map(list_addresses));
                     survey.maps.extend(maps);
@@ -183,17 +220,21 @@ impl Admin {
         survey
     }
 
+    /// Returns `None` for an unlabelled volume.
     async fn read_volume(
         &self,
         address: &StoreAddress,
-    ) -> Result<(VolumeLabel, Vec<ClusterMap>), String> {
-        let volume =
-            (self.get_stores().opener().open(address)).map_err(|error| error.to_string())?;
-        let read = async { Ok((read_maps(&*volume).await?, volume.read_label().await?)) };
-        let (maps, label) = run_volume_call(read)
-            .await
+        local_volume: Option<Arc<dyn Volume>>,
+    ) -> Result<Option<(VolumeLabel, Vec<ClusterMap>)>, String> {
+        let volume = (local_volume.map_or_else(|| self.get_stores().opener().open(address), Ok))
             .map_err(|error| error.to_string())?;
-        Ok((label.ok_or("the volume has no label")?, maps))
+        let read = async {
+            match volume.read_label().await? {
+                Some(label) => Ok(Some((label, read_maps(&*volume).await?))),
+                None => Ok(None),
+            }
+        };
+        (run_volume_call(read).await).map_err(|error| error.to_string())
     }
 
     /// A map names no task, so only a certificate can show that the disks are another task's.

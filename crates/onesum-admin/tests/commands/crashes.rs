@@ -242,7 +242,7 @@ async fn the_steps_of_a_recovery_are_repeatable() {
     let request = std::sync::Mutex::new(None);
     let recover = async |admin: &Admin| {
         let request = request.lock().unwrap().clone().unwrap();
-        admin.begin_recovery(&request, &[]).await?;
+        admin.begin_recovery(&request, None).await?;
         for index in 0..4 {
             admin.adopt_store(StoreId(index), None).await?;
         }

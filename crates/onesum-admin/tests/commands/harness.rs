@@ -170,7 +170,9 @@ impl Deployment {
     pub async fn permit_recovery(&self) -> LinkRequest {
         let (admin, owner_keys) = (self.connect(), &self.enclave.fixture.owner_keys);
         let inspection = admin.inspect_replicas().await.unwrap();
-        let signing = admin.sign_recovery([&owner_keys[0], &owner_keys[1]], None, &inspection, &[]);
+        let records = onesum_admin::OwnerRecords::default();
+        let signing =
+            admin.sign_recovery([&owner_keys[0], &owner_keys[1]], &records, &inspection, &[]);
         let request = signing.await.unwrap();
         self.enclave.permit_link(&request);
         request
@@ -179,7 +181,13 @@ impl Deployment {
     /// Runs `onesum recover`, and returns the new map.
     pub async fn recover(&self) -> ClusterMap {
         let (admin, request) = (self.connect(), self.permit_recovery().await);
-        let map = admin.begin_recovery(&request, &[]).await.unwrap();
+        let inspection = admin.inspect_replicas().await.unwrap();
+        let search = admin.find_later_map(&inspection, &[], &[], &|_| None);
+        let later_map = search.await.unwrap();
+        let map = admin
+            .begin_recovery(&request, later_map.as_ref())
+            .await
+            .unwrap();
         for &id in map.stores.keys() {
             admin.adopt_store(id, None).await.unwrap();
         }

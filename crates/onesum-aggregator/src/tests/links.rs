@@ -255,6 +255,8 @@ async fn a_replica_that_was_absent_from_a_recovery_joins_afterwards() {
     cluster.enclave.permit_link(&request);
     let node = cluster.start_node().await;
     cluster.enclave.replicas[3].wipe();
+    let proposal_digest = onesum_protocol::Hashable::digest(&request.to_proposal());
+    cluster.enclave.replicas[3].permit_link(proposal_digest);
     super::joins::wait_until_healthy(&node, 2).await;
     cluster.enclave.replicas[0].stop();
     assert_nodes_work(&cluster, &[node], 2, FIRST_RECOVERED_ROUND).await;

@@ -106,19 +106,18 @@ impl Cluster {
     /// Runs `onesum recover` up to the permits, which it leaves to the caller.
     pub async fn begin_recovery(&mut self, absent_indexes: &[u8]) -> LinkRequest {
         let admin = self.connect_admin();
-        let (inspection, known_request) = (
-            admin.inspect_replicas().await.unwrap(),
-            self.recovery_request.as_ref(),
-        );
-        let signing = admin.sign_recovery(
-            self.get_owner_keys(),
-            known_request,
-            &inspection,
-            absent_indexes,
-        );
+        let inspection = admin.inspect_replicas().await.unwrap();
+        let records = onesum_admin::OwnerRecords {
+            request: self.recovery_request.clone(),
+            ..Default::default()
+        };
+        let search = admin.find_later_map(&inspection, absent_indexes, &[], &|_| None);
+        let later_map = search.await.unwrap();
+        let signing =
+            admin.sign_recovery(self.get_owner_keys(), &records, &inspection, absent_indexes);
         let request = signing.await.unwrap();
         for &id in admin
-            .begin_recovery(&request, &[])
+            .begin_recovery(&request, later_map.as_ref())
             .await
             .unwrap()
             .stores

@@ -179,11 +179,16 @@ impl Cluster {
         let admin = self.connect_local_admin();
         let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
         let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
-        let signing =
-            admin.sign_recovery(self.list_owner_keys(), None, &inspection, &absent_indexes);
+        let records = onesum_admin::OwnerRecords::default();
+        let signing = admin.sign_recovery(
+            self.list_owner_keys(),
+            &records,
+            &inspection,
+            &absent_indexes,
+        );
         let request = signing.await.expect("the owner keys are the trust file's");
         self.permit_link(&request);
-        let map = admin.begin_recovery(&request, &[]).await;
+        let map = admin.begin_recovery(&request, None).await;
         for &id in map.expect("the memory ledger does not fail").stores.keys() {
             if let Err(error) = admin.adopt_store(id, None).await {
                 trace::record_violation(format!("the recovery lost a store: {error}"));

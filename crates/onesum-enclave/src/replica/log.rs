@@ -1,7 +1,7 @@
 //! Passes requests to the decision log, and keeps the ratchets in step with the state that it adopts.
 //!
 //! A copy of a deployment has its voting keys, so the states of a recovered copy verify. A replica
-//! with something to lose therefore follows only a recovery that its own host has permitted.
+//! therefore follows only a recovery that its own host has permitted, or that precedes its entry into the roster.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -41,6 +41,12 @@ impl Replica {
             _ => {}
         }
         self.run_log_request(request)
+    }
+
+    /// Adopts the public part of a state file that was copied, which needs no consent: the host supplied it.
+    /// A replica that refuses the state merely starts without one.
+    pub fn adopt_copied_state(&mut self, certified: CertifiedState) {
+        let _ = self.run_log_request(&onesum_log::Request::AdoptState(Box::new(certified)));
     }
 
     /// An offer replaces a state of an earlier release on the disk, and so erases its ratchet. Before
@@ -84,7 +90,7 @@ impl Replica {
         let host = LogHost {
             tasks: &self.tasks,
             accumulators: &self.accumulators,
-            permit: self.permit,
+            permit: self.permits.unused,
             attestation: &self.attestation,
             refusal: Cell::default(),
         };
@@ -179,8 +185,9 @@ impl Replica {
         }
     }
 
-    /// Refuses a state of a later log, if that would erase ratchets or void a signature on a link,
-    /// unless the replica signed that log's first link or its host permits it.
+    /// Refuses a state of a later log, unless the replica signed that log's first link or its host has
+    /// permitted it. A replica without ratchets or a pending signature also takes the first log, and one
+    /// whose first roster lacks it.
     fn check_consent(&self, certified: &CertifiedState) -> Result<(), Refusal> {
         let held_links = self
             .log
@@ -197,9 +204,13 @@ impl Replica {
             return Ok(());
         };
         let proposal_digest = link.proposal.digest();
-        if (self.log.is_member() || awaits_link)
+        let voting_keys = &link.proposal.roster.authorities.voting_keys;
+        let could_be_copy = link.proposal.recovery_count > 0
+            && voting_keys.contains(&self.config.voting_key.public_key());
+        if (self.log.is_member() || awaits_link || could_be_copy)
             && signed_digest != Some(link.digest())
-            && (self.permit != Some(proposal_digest) || self.log.has_used_permit(proposal_digest))
+            && (!self.permits.recoveries.contains(&proposal_digest)
+                || self.log.has_used_permit(proposal_digest))
         {
             return Err(Refusal::RecoveryNotPermitted { proposal_digest });
         }

@@ -116,6 +116,7 @@ impl Deployment {
     pub fn to_recovery_base(&self, absent_indexes: &[u8]) -> RecoveryBase {
         RecoveryBase::State {
             certified: Box::new(self.state().certified().clone()),
+            extension: Default::default(),
             absent_indexes: absent_indexes.to_vec(),
             nonce: [0; 32],
         }

@@ -76,7 +76,7 @@ impl Platform for MemoryPlatform {
         }
         self.stored_state = StoredState::Current(update.sealed_state);
         self.evidence.is_state_unconfirmed = false;
-        (self.evidence.permit).take_if(|permit| update.used_permit == Some(*permit));
+        (self.evidence.permits.unused).take_if(|permit| update.used_permit == Some(*permit));
         Ok(())
     }
 }
@@ -134,8 +134,8 @@ impl TestReplica {
 
     /// Replaces the host's permit.
     pub fn set_permit(&mut self, permit: Option<Digest>) {
-        self.0.platform.evidence.permit = permit;
-        self.0.set_permit(permit);
+        self.0.platform.evidence.permits.grant_permit(permit);
+        self.0.set_permits(self.platform().evidence.permits.clone());
     }
 
     /// While the disk is full, every store fails.

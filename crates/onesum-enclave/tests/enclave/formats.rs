@@ -144,7 +144,10 @@ fn decoders_accept_only_canonical_encodings() {
         HostFrame::Provision(replica.platform().clone().load_provision().unwrap()),
         HostFrame::Attestation(replica.fetch_status(Digest::default()).attestation),
         HostFrame::Request(7, vec![1; 9]),
-        HostFrame::Permit(Some(Digest::default())),
+        HostFrame::Permits(onesum_enclave::Permits {
+            unused: Some(Digest::default()),
+            recoveries: vec![Digest::default()],
+        }),
     ]);
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,

@@ -92,18 +92,21 @@ fn owners_alone_get_no_offer_and_a_permit_is_used_once() {
     let mut deployment = FOUR.clone();
     let request = deployment.prepare_link(base, 1);
     assert_eq!(
-        deployment.replicas[0].platform().evidence.permit,
+        deployment.replicas[0].platform().evidence.permits.unused,
         Some(proposal_digest)
     );
     deployment.sign_link(&request);
-    assert_eq!(deployment.replicas[0].platform().evidence.permit, None);
+    assert_eq!(
+        deployment.replicas[0].platform().evidence.permits.unused,
+        None
+    );
 
     // A permit that comes after its link is erased too.
     let mut signer = deployment.replicas[0].restart();
     signer.handle_request(&Request::Log(onesum_log::Request::GetState));
     signer.set_permit(Some(proposal_digest));
     signer.handle_request(&Request::Log(onesum_log::Request::GetState));
-    assert_eq!(signer.platform().evidence.permit, None);
+    assert_eq!(signer.platform().evidence.permits.unused, None);
 }
 
 #[test]
@@ -148,21 +151,31 @@ fn recovery_replaces_the_ratchets_and_keeps_only_the_ledger_mark() {
 }
 
 #[test]
-fn absent_member_joins_once_it_is_permitted_and_an_empty_one_needs_no_permit() {
+fn absent_replica_joins_once_it_is_permitted_also_if_a_roster_change_has_replaced_that_permit() {
     let mut deployment = FOUR.clone();
     let base = deployment.to_recovery_base(&[3]);
     deployment.begin_log(base.clone(), 1);
-    let mut absent = deployment.replicas[3].clone();
+    let absent = deployment.replicas[3].clone();
     assert_eq!(absent.get_status(), FOUR.replicas[3].get_status());
     let empty = absent.start_replacement(1);
-    absent.set_permit(Some(base.to_proposal(1).digest()));
-    for replica in [absent, empty] {
+    let proposal_digest = base.to_proposal(1).digest();
+    let adoption = build_adoption(deployment.state().certified());
+    for mut replica in [absent, empty] {
+        let refusal = expect_refusal(&replica, &adoption);
+        assert_eq!(refusal, Refusal::RecoveryNotPermitted { proposal_digest });
+        replica.set_permit(Some(proposal_digest));
+        let mut displaced = replica.clone();
+        displaced.set_permit(Some(onesum_protocol::Digest([1; 32])));
+        assert!(is_accepted(&displaced.handle_request(&adoption)));
         let mut deployment = deployment.clone();
         deployment.join_replica(replica);
         deployment.catch_up_members();
         let joined = &deployment.replicas[3];
         assert_eq!(
-            (joined.get_status().role, joined.platform().evidence.permit),
+            (
+                joined.get_status().role,
+                joined.platform().evidence.permits.unused
+            ),
             (Role::Voter, None)
         );
     }

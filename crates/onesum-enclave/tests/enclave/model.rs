@@ -223,11 +223,14 @@ fn member_leaves_its_log_only_for_a_recovery_that_its_host_permitted() {
     let mut pending = vec![(FOUR.replicas[0].clone(), false)];
     let (mut visited, mut adopted_indexes) = (HashSet::new(), HashSet::new());
     while let Some((replica, has_signed)) = pending.pop() {
-        let (status, permit) = (replica.get_status(), replica.platform().evidence.permit);
+        let (status, permits) = (replica.get_status(), &replica.platform().evidence.permits);
+        let permit = permits.unused;
+        let were_permitted = proposals.map(|digest| permits.recoveries.contains(&digest));
         if !visited.insert((
             status.position.unwrap().state_digest,
             status.role,
             permit,
+            were_permitted,
             has_signed,
         )) {
             continue;
@@ -246,10 +249,7 @@ fn member_leaves_its_log_only_for_a_recovery_that_its_host_permitted() {
             let mut next = replica.clone();
             next.handle_request(&build_adoption(state));
             if next.get_status().position != status.position && !status.tasks.is_empty() {
-                assert!(
-                    permit == Some(proposals[index]) || (index == 0 && has_signed),
-                    "state {index}"
-                );
+                assert!(were_permitted[index], "state {index}");
                 adopted_indexes.insert(index);
             }
             pending.push((next, has_signed));

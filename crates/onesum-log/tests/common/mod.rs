@@ -134,6 +134,7 @@ pub fn build_custom_genesis(
             earlier_epochs: Vec::new(),
             tasks: spec_digests.into_iter().map(start_task).collect(),
             delegate_key: None,
+            nonce: [0; 32],
         },
         last_outcome: None,
     }
@@ -142,6 +143,7 @@ pub fn build_custom_genesis(
 pub fn build_recovery_base(state: &VerifiedState, absent_indexes: &[u8]) -> RecoveryBase {
     RecoveryBase::State {
         certified: state.certified().clone().into(),
+        extension: Default::default(),
         absent_indexes: absent_indexes.to_vec(),
         nonce: [0; 32],
     }

@@ -98,7 +98,7 @@ fn a_known_history_has_a_known_encoding() {
     cluster.get_process(0).send(&request).unwrap();
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
-        "09707e36cd56a778744b669bd1cf34b16821d4a621faab6c18e3503f02830fbc"
+        "bf407e77fd38e797f72b93d4c099888733640dfb0d3823d00933a4151fdb5037"
     );
 }
 

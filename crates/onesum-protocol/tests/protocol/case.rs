@@ -56,6 +56,7 @@ pub enum Step {
     LinkBoundary,
     LinkVotes,
     Policy,
+    ChainGenesis,
     ChainTask,
     EpochCount,
     EpochLink,

@@ -12,10 +12,14 @@ use crate::scenario::*;
 pub struct ChainInput {
     pub known_epochs: Hex,
     pub epochs: Hex,
+    /// It is added to the trust file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub genesis_digest: Option<onesum_protocol::Digest>,
 }
 
 impl Input for ChainInput {
     fn check(&self, trust: &Trust) -> Result<(), Step> {
+        let trust = alter(trust, |trust| trust.genesis_digest = self.genesis_digest);
         let known = trust.with_epochs(&self.known_epochs.decode()?)?;
         Ok(known.advance_to(&self.epochs.decode()?).map(drop)?)
     }
@@ -37,6 +41,7 @@ impl From<EpochError> for Step {
                 | ChainError::OmitsRosterChange => Self::EpochSuccessor,
             },
             EpochError::InvalidPolicy(_) => Self::Policy,
+            EpochError::OtherGenesis => Self::ChainGenesis,
             EpochError::OtherTask | EpochError::WeakerFirstTask(_) => Self::ChainTask,
             EpochError::TooLong(_) => Self::EpochCount,
             EpochError::BrokenLink(_) => Self::EpochLink,
@@ -52,6 +57,7 @@ impl From<EpochError> for Step {
 
 fn offer_links(known: &[SignedLink], offered: &[SignedLink]) -> ChainInput {
     ChainInput {
+        genesis_digest: None,
         known_epochs: Hex::encode(&EpochChain::from_links(known.into())),
         epochs: Hex::encode(&EpochChain::from_links(offered.into())),
     }
@@ -61,6 +67,7 @@ pub fn offer_chain(known: &Fixture, offered: &Fixture) -> ChainInput {
     let [known_epochs, epochs] =
         [known, offered].map(|one| Hex::encode(&one.trust.task.to_chain()));
     ChainInput {
+        genesis_digest: None,
         known_epochs,
         epochs,
     }
@@ -112,7 +119,27 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
         _ = bytes.pop()
     });
     let (accept, reject) = (Case::accept, Case::reject);
+    let pin_genesis = |genesis_digest, offered: &Fixture| ChainInput {
+        genesis_digest: Some(genesis_digest),
+        ..offer_chain(&empty, offered)
+    };
+    let (own_digest, other_digest) = (links[0].link.digest(), links[1].link.digest());
     vec![
+        Case::accept("pinned genesis", pin_genesis(own_digest, &changed)),
+        Case::reject(
+            "other genesis than the pinned one",
+            ChainGenesis,
+            pin_genesis(other_digest, &FIXTURE),
+        ),
+        Case::reject(
+            "roster change after another genesis",
+            ChainGenesis,
+            pin_genesis(other_digest, &changed),
+        ),
+        Case::accept(
+            "recovery after another genesis",
+            pin_genesis(other_digest, &recovered),
+        ),
         accept("no link", offer_chain(&empty, &empty)),
         accept("genesis", offer_chain(&empty, &FIXTURE)),
         accept(
@@ -128,6 +155,7 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
             "truncated document",
             Decode,
             ChainInput {
+                genesis_digest: None,
                 epochs: Hex(truncated),
                 ..offer_links(&[], &[])
             },

@@ -268,6 +268,7 @@ fn chain() {
             last_outcome_digest,
         }],
         delegate_key: Some(PublicKey([0x88; 32])),
+        nonce: [0x89; 32],
     };
     let recovery = LinkKind::Recovery {
         base_digest: Digest([0x86; 32]),
@@ -277,8 +278,8 @@ fn chain() {
     for (kind, kind_size, kind_layout) in [
         (
             LinkKind::Genesis(genesis),
-            122,
-            "00 00000000 01000000 12*32 0200000000000000 0300000000000000 20*32 01 88*32",
+            154,
+            "00 00000000 01000000 12*32 0200000000000000 0300000000000000 20*32 01 88*32 89*32",
         ),
         (LinkKind::RosterChange, 1, "01"),
         (recovery, 70, "02 86*32 01000000 03 87*32"),

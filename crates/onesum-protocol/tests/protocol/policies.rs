@@ -21,6 +21,7 @@ fn replace_owners(next: &mut Fixture) {
 
 pub fn build_cases() -> Vec<Case<ChainInput>> {
     let offer_policy = |fixture: &Fixture, signed| ChainInput {
+        genesis_digest: None,
         epochs: Hex::encode(&fixture.trust.task.to_chain().with_policy(Some(signed))),
         ..offer_chain(&FIXTURE, &FIXTURE)
     };
@@ -80,7 +81,7 @@ fn an_oversized_policy_is_refused() {
 }
 
 #[test]
-fn only_a_recovery_lowers_a_device_s_policy() {
+fn no_chain_with_the_link_of_a_device_s_policy_lowers_it() {
     let second = FIXTURE.set_policy(|_| ()).set_policy(rotate_receipt_key);
     let advance = |held: &Fixture, offered: &Fixture| {
         held.trust
@@ -92,7 +93,9 @@ fn only_a_recovery_lowers_a_device_s_policy() {
     for offered in [&FIXTURE, &FIXTURE.set_policy(|_| ()), &FIXTURE.grow(None)] {
         assert_eq!(advance(&second, offered), 2);
     }
-    assert_eq!(advance(&second, &FIXTURE.recover(None, 1)), 0);
+    let recovered = FIXTURE.recover(None, 1);
+    assert_eq!(advance(&second, &recovered), 2);
+    assert_eq!(advance(&second, &recovered.set_policy(|_| ())), 1);
 
     let current = second
         .change_roster(None, replace_owners)

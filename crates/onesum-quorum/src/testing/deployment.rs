@@ -91,6 +91,7 @@ impl TestReplicas {
     ) -> LinkRequest {
         let base = RecoveryBase::State {
             certified: Box::new(certified.clone()),
+            extension: Default::default(),
             absent_indexes: absent_indexes.to_vec(),
             nonce: *generate_secret(),
         };

@@ -83,7 +83,7 @@ impl Platform for MemoryPlatform {
         }
         disk.replace_state(Some(update.sealed_state));
         disk.evidence.is_state_unconfirmed = false;
-        (disk.evidence.permit).take_if(|permit| update.used_permit == Some(*permit));
+        (disk.evidence.permits.unused).take_if(|permit| update.used_permit == Some(*permit));
         Ok(())
     }
 }

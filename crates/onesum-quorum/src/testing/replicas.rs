@@ -83,15 +83,16 @@ impl TestReplica {
     /// Permits the link of `proposal_digest` until the replica has used that, as `onesum permit` does.
     pub fn permit_link(&self, proposal_digest: Digest) {
         let mut enclave = self.enclave.lock();
-        self.platform.disk.lock().evidence.permit = Some(proposal_digest);
+        let permits = &mut self.platform.disk.lock().evidence.permits;
+        permits.grant_permit(Some(proposal_digest));
         if let Some(enclave) = enclave.as_mut() {
-            enclave.set_permit(Some(proposal_digest));
+            enclave.set_permits(permits.clone());
         }
     }
 
     /// Returns the host's permit, until the replica has used it.
     pub fn get_permit(&self) -> Option<Digest> {
-        self.platform.disk.lock().evidence.permit
+        self.platform.disk.lock().evidence.permits.unused
     }
 
     /// Starts a second instance from a block-level copy of the whole host.

@@ -9,7 +9,6 @@ mod decisions;
 mod genesis;
 mod harness;
 mod joins;
-mod known_issues;
 mod recoveries;
 mod repairs;
 mod rosters;

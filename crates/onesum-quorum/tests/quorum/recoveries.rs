@@ -121,6 +121,7 @@ async fn absent_replica_answers_nothing_from_the_old_history_and_joins_with_a_pe
 async fn old_or_empty_disk_is_brought_to_the_last_of_a_long_chain() {
     let (mut enclave, quorum, _) = start_round().await;
     let old_disk = enclave.replicas[0].take_snapshot();
+    let old_host = enclave.replicas[0].start_clone();
     let mut state = quorum.get_state().unwrap();
     for recovery_count in 1..=64 {
         state =
@@ -134,9 +135,15 @@ async fn old_or_empty_disk_is_brought_to_the_last_of_a_long_chain() {
     enclave.replicas[0].restart_from_copy();
     assert_all_vote(&enclave.connect()).await;
 
-    // Otherwise it equals the disk of a replica whose history still runs.
+    // Otherwise only the host's record tells it from the disk of a replica whose history still runs.
     enclave.replicas[0].roll_back(&old_disk);
-    let state = enclave.connect().probe_replicas().await.swap_remove(0);
+    assert_all_vote(&enclave.connect()).await;
+    enclave.replicas[0].wipe();
+    assert_all_vote(&quorum).await;
+    let state = connect_to(&enclave, &[&[old_host], &enclave.replicas[1..]].concat())
+        .probe_replicas()
+        .await
+        .swap_remove(0);
     assert!(
         matches!(
             state,
@@ -144,8 +151,6 @@ async fn old_or_empty_disk_is_brought_to_the_last_of_a_long_chain() {
         ),
         "{state:?}"
     );
-    enclave.replicas[0].wipe();
-    assert_all_vote(&quorum).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -169,6 +174,23 @@ async fn recovered_copy_leaves_the_members_of_the_original_in_their_history() {
     }
     assert_all_vote(&quorum).await;
     abort_round(&quorum, &round).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovered_copy_leaves_an_empty_replica_of_the_original_in_its_history() {
+    let (original, quorum, _) = start_round().await;
+    let copy = start_recovered_copy(&original, &quorum);
+    original.replicas[3].wipe();
+    let mixed_quorum = connect_to(
+        &copy,
+        &[&copy.replicas[..3], &original.replicas[3..]].concat(),
+    );
+    let proposal_digest = copy.fixture.trust.task.links()[1].link.proposal.digest();
+    assert_eq!(
+        mixed_quorum.probe_replicas().await[3],
+        Err(Refusal::RecoveryNotPermitted { proposal_digest }.into())
+    );
+    assert_all_vote(&quorum).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -256,7 +278,7 @@ fn clone_replicas(enclave: &TestReplicas) -> TestReplicas {
 }
 
 /// Copies the files of every replica of `original` to other hosts, and recovers those.
-pub fn start_recovered_copy(original: &TestReplicas, quorum: &Quorum) -> TestReplicas {
+fn start_recovered_copy(original: &TestReplicas, quorum: &Quorum) -> TestReplicas {
     let mut copy = clone_replicas(original);
     (copy.replicas.iter()).for_each(|replica| TestReplica::restart_from_copy(replica));
     copy.complete_link(&copy.sign_recovery(&get_certified(quorum), 1, &[]));

@@ -29,6 +29,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let enroller = Enroller::open(&arguments.directory)?;
+    super::pin_genesis::pin_if_running(&arguments.directory);
     if let Some(public_key) = arguments.public_key {
         print_line(
             enroller

@@ -234,7 +234,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     (settings_line.into_iter().chain(losses)).try_for_each(print_line)?;
     if options.hosts.is_some() {
         print_line(
-            "Copy each host's directory to that host, and delete it here before enrolling devices.",
+            "Copy each host's directory to that host, and delete it here before enrolling devices.\n\
+             Once the hosts run, use `onesum pin-genesis DIR` before any device gets the trust file.",
         )?;
     }
     for (host_directory, nodes) in hosts {

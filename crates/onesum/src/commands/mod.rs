@@ -29,6 +29,7 @@ pub mod join;
 pub mod migrate;
 pub mod move_host;
 pub mod node;
+pub mod pin_genesis;
 pub mod privacy;
 pub mod publish_model;
 pub mod recover;

@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Declare this replica lost, and recover without it; repeat it for two of six replicas
     #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..6))]
     without_replica: Vec<u8>,
+    /// Declare this store lost; otherwise each must answer if no replica has kept its state
+    #[arg(long, value_name = "NAME")]
+    without_store: Vec<onesum_storage::StoreId>,
     /// Recover although the deployment takes uploads, as it may after a snapshot was reverted
     #[arg(long)]
     force: bool,
@@ -49,6 +52,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = RecoveryOptions {
         owner_key_files: arguments.owners.key_files,
         absent_indexes: arguments.without_replica,
+        lost_store_ids: arguments.without_store,
         is_forced: arguments.force,
     };
     let deployment = Deployment::open(&arguments.directory)?;
@@ -69,7 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     print_line("Running nodes follow by themselves, and devices keep their trust file.")?;
     for index in &options.absent_indexes {
         print_line(format_args!(
-            "If replica {index} returns with its state and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {RECOVERY_FILE}."
+            "If replica {index} returns and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {RECOVERY_FILE}."
         ))?;
     }
     if !report.excluded_stores.is_empty() {

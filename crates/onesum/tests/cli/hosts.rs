@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use onesum_client::{Client, ClientOptions};
+use onesum_launcher::get_memory_directory;
+use onesum_protocol::Trust;
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
@@ -81,6 +85,90 @@ fn hosts_share_no_secret_but_the_aggregators_receipt_key() {
         1,
         "not a host's directory",
     );
+}
+
+#[test]
+fn a_pinned_trust_file_takes_no_round_of_a_second_installation_until_the_owners_recover_it() {
+    let workspace = Workspace::new();
+    let roles = ["\"aggregator\", \"store\", \"etcd\""].into_iter();
+    let hosts = (1..)
+        .zip(roles.chain(["\"enclave\""; 4]))
+        .map(|(number, roles)| {
+            let name = HOST_NAMES[number + 1];
+            format!(
+                "[[host]]\nname = \"{name}\"\naddress = \"127.0.1.{number}\"\nroles = [{roles}]\n"
+            )
+        });
+    workspace.write_file("hosts.toml", String::from_iter(hosts));
+    workspace.initialize("--hosts hosts.toml --round-seconds 3600");
+    let (originals, names) = (workspace.resolve("originals"), &HOST_NAMES[2..7]);
+    fs::rename(workspace.resolve("task/hosts"), &originals).unwrap();
+    let install_hosts = || {
+        // New machines remember no permit.
+        for platform_key in &workspace.read_trust().platform_keys {
+            let _absent_at_first = fs::remove_dir_all(get_memory_directory(platform_key));
+        }
+        let mut supervisors = Vec::from_iter(names.iter().map(|name| {
+            let _absent_at_first = fs::remove_dir_all(workspace.resolve(name));
+            let mut copy = Command::new("cp");
+            let copy = copy.arg("-a").arg(originals.join(name));
+            assert!(
+                copy.arg(workspace.resolve(name))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            workspace.start_supervisor(name)
+        }));
+        (supervisors.iter_mut()).for_each(|supervisor| drop(supervisor.wait_until_ready()));
+        supervisors
+    };
+    let first = install_hosts();
+    workspace.expect_success("enroll task --count 1 --output devices");
+    let digest = workspace.read_trust().genesis_digest.unwrap();
+    let output = workspace.expect_success("pin-genesis task");
+    assert!(output.contains(&digest.to_string()), "{output}");
+    let url = format!("https://127.0.1.1:{}", workspace.get_base_port());
+    // Each client is new, and so has no witness of the first installation.
+    let fetch_open_round = |trust: Trust| {
+        let options = ClientOptions {
+            retry_timeout: Duration::ZERO,
+            ..ClientOptions::default()
+        };
+        let client = Client::with_options(trust, vec![url.parse().unwrap()], options).unwrap();
+        let open = tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(client.fetch_open_round());
+        open.map(|open| open.round.number().0)
+            .map_err(|error| format!("{error:?}"))
+    };
+    assert_eq!(fetch_open_round(workspace.read_trust()), Ok(1));
+    drop(first);
+
+    let _second = install_hosts();
+    let unpinned = Trust {
+        genesis_digest: None,
+        ..workspace.read_trust()
+    };
+    assert_eq!(fetch_open_round(unpinned), Ok(1));
+    let error = fetch_open_round(workspace.read_trust()).unwrap_err();
+    assert!(error.contains("OtherGenesis"), "{error}");
+    workspace.expect_failure("pin-genesis task", 1, "second installation");
+    assert_eq!(workspace.read_trust().genesis_digest, Some(digest));
+    run_with_permits(&workspace, "recover task --force", 0..4);
+    let store_url = format!("https://127.0.1.1:{}", workspace.get_base_port() + 1);
+    workspace.expect_success(&format!(
+        "set-store store-0 --address {store_url} --config host-c/aggregator-0/config.toml"
+    ));
+    let trust = workspace.read_trust();
+    let current_url = format!(
+        "{url}{}{CURRENT_ROUND_PATH}",
+        trust.build_base_path().unwrap()
+    );
+    wait_until("the recovered service is ready", || {
+        probe_url(&trust, &current_url)
+    });
+    assert_eq!(fetch_open_round(workspace.read_trust()), Ok(1_000_000_001));
 }
 
 #[test]
