@@ -22,7 +22,6 @@ pub struct Permits {
 
 impl Permits {
     /// Replaces `unused`, as a command on the host does.
-    #[cfg(feature = "testing")]
     pub fn grant_permit(&mut self, permit: Option<Digest>) {
         self.unused = permit;
         let new_digest = permit.filter(|digest| !self.recoveries.contains(digest));
