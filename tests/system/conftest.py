@@ -26,7 +26,11 @@ def pytest_pyfunc_call(pyfuncitem):
         return None
     command = ["unshare", *marker.args, sys.executable, "-m", "pytest", "-p", "no:cacheprovider"]
     subprocess.run(
-        [*command, f"{pyfuncitem.path}::{pyfuncitem.name}"],
+        [
+            *command,
+            f"--capture={pyfuncitem.config.option.capture}",
+            f"{pyfuncitem.path}::{pyfuncitem.name}",
+        ],
         env=os.environ | {NAMESPACE_VARIABLE: "1"},
         timeout=TEST_TIMEOUT_SECONDS,
         check=True,

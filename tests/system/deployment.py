@@ -506,7 +506,7 @@ class Deployment:
         return path
 
     def run_etcdctl(self, *arguments, name="etcd-0"):
-        """Repeats the command until it succeeds, since etcd may be electing a leader."""
+        """Repeats the command until it succeeds, since etcd may be electing a leader. Returns its output."""
         options = [
             "--cacert",
             "tls-authority.pem",
@@ -518,7 +518,9 @@ class Deployment:
         ]
         command = ["etcdctl", *options, self.get_url(name), *arguments]
         directory = self.get_config(name).parent
-        wait_until(
-            lambda: subprocess.run(command, cwd=directory, capture_output=True).returncode == 0,
-            f"etcdctl {arguments} succeeds",
-        )
+
+        def run_command():
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            return result.returncode == 0 and result
+
+        return wait_until(run_command, f"etcdctl {arguments} succeeds").stdout

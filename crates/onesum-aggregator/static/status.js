@@ -95,8 +95,9 @@ function renderStatus(status) {
   setContent(getElement("map"), `cluster map version ${status.map_version ?? "unknown"}`);
   renderTable("stores", [...status.stores, ...status.ledger_members].map((store) => [
     store.name,
-    describeState(store.error, store.is_draining ? "draining" : "up"),
+    describeState(store.error, store.is_draining ? "draining" : store.is_leader ? "up, leader" : "up"),
     store.zone ?? "–",
+    store.latency_us == null ? "–" : `${(store.latency_us / 1e3).toFixed(1)} ms`,
   ]));
   renderTable("outcomes", status.outcomes.map((outcome) => [
     outcome.round,
