@@ -9,6 +9,7 @@ from .audit import verify_fraud_proof
 from .bundle import audit_bundle, read_file
 from .errors import VerificationError, require
 from .messages import Aborted
+from .task import FIRST_TASK_NAME
 from .trust import parse_trust
 
 EXIT_PUBLISHED = 0
@@ -26,22 +27,26 @@ def main(arguments: Sequence[str] | None = None) -> int:
         trust = parse_trust(read_file(options.trust))
         if options.bundle.is_file():
             require(options.receipt is None, "file", "--receipt needs a bundle's directory")
-            outcome, fraud = verify_fraud_proof(trust, read_file(options.bundle, MAX_PROOF_BYTES))
+            outcome, fraud = verify_fraud_proof(
+                trust, read_file(options.bundle, MAX_PROOF_BYTES), options.task
+            )
             print(f"round {outcome.descriptor.round}: fraud confirmed; {fraud.detail}")
             return EXIT_PUBLISHED
         receipt = read_file(options.receipt) if options.receipt else None
-        outcome = audit_bundle(options.bundle, trust, receipt)
+        outcome, task = audit_bundle(options.bundle, trust, receipt, options.task)
     except (VerificationError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return EXIT_FAILED
 
     subject = f"round {outcome.descriptor.round}, with {outcome.members.count} members,"
+    if task.name != FIRST_TASK_NAME:
+        print(f"verified: the task is {task.name}, with the id {task.digest.hex()}")
     if isinstance(outcome.verdict, Aborted):
         print(f"verified: {subject} was aborted: {outcome.verdict.reason.name.lower()}")
         if released := outcome.verdict.released:
             print(f"verified: the key of a set of {released.count} members was released")
         return EXIT_ABORTED
-    print(f"verified: {subject} published a sum of {trust.task.parameters.dimension} values")
+    print(f"verified: {subject} published a sum of {task.parameters.dimension} values")
     if any(outcome.model_digest):
         print(f"verified: every member signed the model {outcome.model_digest.hex()}")
     if receipt is not None:
@@ -62,7 +67,10 @@ def _build_parser() -> argparse.ArgumentParser:
         help="a directory that `onesum result` wrote, or a proof of fraud",
     )
     parser.add_argument(
-        "--trust", type=Path, metavar="FILE", required=True, help="the task's trust file"
+        "--trust", type=Path, metavar="FILE", required=True, help="the deployment's trust file"
+    )
+    parser.add_argument(
+        "--task", metavar="NAME", default=FIRST_TASK_NAME, help="the task's name, or its id"
     )
     parser.add_argument(
         "--receipt", type=Path, metavar="FILE", help="also check that its update is included"

@@ -35,8 +35,9 @@ from .messages import (
 from .result import Certified, FraudError, find_fraud, verify_rows
 from .ristretto import decode_element
 from .stored_result import verify_result, verify_result_v1
-from .task import LinkKind, Task
+from .task import FIRST_TASK_NAME, LinkKind, Task
 from .trust import REPLICA_COUNTS, Trust
+from .versions import Definition, read_versions, select_task
 from .votes import compute_quorum_size, verify_votes
 
 _RESULT_HEADER = b"1SRS\1"
@@ -52,14 +53,14 @@ def verify_certificate(
     require(
         descriptor.task_digest == round_task.digest,
         "certificate",
-        f"it is for task {descriptor.task_digest.hex()}; the trust file has {round_task.digest.hex()}",
+        f"it is for task {descriptor.task_digest.hex()}; expected {round_task.digest.hex()}",
     )
     if certificate.link_digest:
         voting_keys = _find_voting_keys(task, certificate.link_digest, descriptor.round)
         digest = derive_key("onesum v3 linked statement", certificate.link_digest + digest)
         replica_count = len(round_task.links[-1].roster.voting_keys) if round_task.links else 0
         require(
-            descriptor.spec_digest == task.spec_digest
+            descriptor.spec_digest in (task.spec_digest, *task.known_spec_digests)
             and replica_count >= descriptor.seed_count in REPLICA_COUNTS,
             "certificate",
             "its spec_digest or seed_count is not that of the task",
@@ -94,18 +95,27 @@ def verify_outcome(
     return outcome
 
 
-def verify_fraud_proof(trust: Trust, document: bytes) -> tuple[Outcome, FraudError]:
+def verify_fraud_proof(
+    trust: Trust, document: bytes, task_name: str = FIRST_TASK_NAME
+) -> tuple[Outcome, FraudError]:
     """Returns the outcome that a proof of fraud accuses, and its defect."""
 
-    def read_proof(reader: Reader) -> tuple[links.Chain, Certificate[Outcome], bytes]:
-        chain = links.read_chain(reader)
+    def read_proof(
+        reader: Reader,
+    ) -> tuple[links.Chain, list[Definition], Certificate[Outcome], bytes]:
+        reader.require(reader.version == 2, f"has version {reader.version}; expected 2")
+        chain, versions = links.read_chain(reader), read_versions(reader)
         reader.version = reader.read_integer(1)
         reader.require(reader.version == 3, f"has an outcome of version {reader.version}")
         certificate = read_certificate(reader, read_outcome)
-        return chain, certificate, reader.read_bytes(reader.read_integer(4))
+        return chain, versions, certificate, reader.read_bytes(reader.read_integer(4))
 
-    chain, certificate, evidence = decode_document(document, b"1SFP", "the proof", read_proof)
-    task = links.verify_chain(trust, chain).task
+    chain, versions, certificate, evidence = decode_document(
+        document, b"1SFP", "the proof", read_proof
+    )
+    spec_digest = certificate.statement.descriptor.spec_digest
+    task = select_task(links.verify_chain(trust, chain), versions, spec_digest).task
+    task.verify_name(task_name)
     outcome = _verify_certified_outcome(task, certificate)
     _verify_member_counts(task, outcome)
     if not isinstance(outcome.verdict, PublishedV3):
@@ -244,7 +254,8 @@ def _find_voting_keys(task: Task, link_digest: bytes, round_number: int) -> list
     """Returns the keys of the link with `link_digest`, if that is the last link of `round_number`."""
     for link, successor in zip(task.links, [*task.links[1:], None], strict=False):
         if link.digest == link_digest:
-            has_ended = (
+            is_deleted = task.end_round is not None and round_number >= task.end_round
+            has_ended = is_deleted or (
                 successor is not None
                 and successor.kind is LinkKind.ROSTER_CHANGE
                 and successor.boundaries[task.digest].first_round <= round_number

@@ -8,11 +8,13 @@ from . import audit, links
 from .codec import encode_sum
 from .errors import VerificationError, require
 from .layout_v2 import select_layout
-from .messages import MAX_ENTRY_BYTES, Outcome, PublishedV2, PublishedV3
+from .messages import MAX_ENTRY_BYTES, Outcome, PublishedV2, PublishedV3, decode_outcome
 from .npy import MAX_HEADER_BYTES, decode_npy
 from .result import compute_index_size, compute_max_row_size
 from .stored_result import compute_opening_size_limit
+from .task import FIRST_TASK_NAME, Task
 from .trust import Trust
+from .versions import decode_versions, select_task
 
 # The limit on a trust file, a manifest, an epoch chain, a certificate or a receipt.
 MAX_SMALL_FILE_BYTES = 1 << 20
@@ -20,16 +22,26 @@ MAX_SMALL_FILE_BYTES = 1 << 20
 _MANIFEST = "bundle.json"
 
 
-def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None = None) -> Outcome:
-    """Runs the full audit, and returns the verified outcome, whether published or aborted."""
+def audit_bundle(
+    directory: Path,
+    trust: Trust,
+    receipt_document: bytes | None = None,
+    task_name: str = FIRST_TASK_NAME,
+) -> tuple[Outcome, Task]:
+    """Runs the full audit, and returns the verified outcome, whether published or aborted, with its task."""
     version, round_number = _parse_manifest(read_file(directory / _MANIFEST))
     if (epochs_path := directory / "epochs.bin").exists():
         trust = links.verify_chain(trust, links.decode_chain(read_file(epochs_path)))
+    document = read_file(directory / "outcome.bin")
+    if (task_path := directory / "task.bin").exists():
+        spec_digest = decode_outcome(document).statement.descriptor.spec_digest
+        trust = select_task(trust, decode_versions(read_file(task_path)), spec_digest)
+    trust.task.verify_name(task_name)
     task = trust.task.get_round_task(round_number)
     has_previous = round_number > 1 and task.find_started_epoch(round_number) is None
     outcome = audit.verify_outcome(
         trust.task,
-        read_file(directory / "outcome.bin"),
+        document,
         round_number,
         read_file(directory / "previous-outcome.bin") if has_previous else None,
     )
@@ -67,7 +79,7 @@ def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None =
     if receipt_document is not None:
         receipt = audit.verify_receipt(trust, outcome, receipt_document)
         audit.verify_receipted_entry(task, outcome, receipt, members)
-    return outcome
+    return outcome, task
 
 
 def read_file(path: Path, max_bytes: int = MAX_SMALL_FILE_BYTES) -> bytes:

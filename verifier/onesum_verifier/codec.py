@@ -12,7 +12,15 @@ _VERSION = 1
 _SUM_MAGIC = b"1SSM"
 _SUM_HEADER_BYTES = 10
 # The documents that have more than one version.
-_LATEST_VERSIONS = {b"1SOC": 3, b"1SRL": 2, b"1SEC": 2, b"1SEN": 2, b"1SIP": 2, b"1SML": 2}
+_LATEST_VERSIONS = {
+    b"1SOC": 3,
+    b"1SRL": 2,
+    b"1SEC": 2,
+    b"1SEN": 2,
+    b"1SIP": 2,
+    b"1SML": 2,
+    b"1SFP": 2,
+}
 # This many values of any width fill a whole number of bytes.
 _GROUP_SIZE = 8
 

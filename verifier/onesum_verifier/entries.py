@@ -73,8 +73,20 @@ def verify_entry(context: EntryContext, entry: Entry) -> Point:
 
 def is_selected(context: EntryContext, device_id: bytes) -> bool:
     """Returns whether the round of `descriptor` selects `device_id`."""
-    sample = derive_key("onesum v1 selection", context.descriptor.selection_seed + device_id, 8)
-    return int.from_bytes(sample, "little") % PARTS_PER_MILLION < context.task.selection_ppm
+
+    def draw_ppm(label: str, prefix: bytes) -> int:
+        return (
+            int.from_bytes(derive_key(label, prefix + device_id, 8), "little") % PARTS_PER_MILLION
+        )
+
+    if arm := context.task.arm:
+        experiment = len(arm.experiment).to_bytes(4, "little") + arm.experiment
+        if not arm.start_ppm <= draw_ppm("onesum v3 experiment arm", experiment) < arm.end_ppm:
+            return False
+    return (
+        draw_ppm("onesum v1 selection", context.descriptor.selection_seed)
+        < context.task.selection_ppm
+    )
 
 
 def _list_signatures(context: EntryContext, entry: Entry) -> list[SignedDigest]:

@@ -86,11 +86,12 @@ def verify_chain(trust: Trust, chain: Chain) -> Trust:
     )
     task = verify_epochs(trust, genesis.earlier_epochs).task
     for signed in chain.links:
-        task = _append_link(task, signed.link, file_task.digest)
+        task = append_link(task, signed.link, file_task.digest)
     return replace(trust, task=task, policy=chain.policy)
 
 
-def _append_link(task: Task, link: Link, task_id: bytes) -> Task:
+def append_link(task: Task, link: Link, task_id: bytes) -> Task:
+    """Returns `task` after the verified `link`, which has its boundary."""
     boundary = link.boundaries[task_id]
     linked = replace(task, version=3, task_id=task_id, links=(*task.links, link))
     if link.kind is LinkKind.ROSTER_CHANGE:
@@ -251,11 +252,13 @@ def _read_signed_link(reader: Reader) -> SignedLink:
     proposal_digest = reader.hash_since(start, "onesum v3 link proposal")
     reader.read_bytes(8 + 32)  # log_index and members_digest
     boundaries = reader.read_list(read_boundary)
-    reader.read_list(lambda: reader.read_bytes(40))  # deleted_tasks
+    deleted_tasks = reader.read_list(lambda: (reader.read_bytes(32), reader.read_integer(8)))
     digest = reader.hash_since(start, "onesum v3 link")
     task_ids = [task_id for task_id, _ in boundaries]
     return SignedLink(
-        link=Link(kind, recovery_count, roster, task_ids, dict(boundaries), digest),
+        link=Link(
+            kind, recovery_count, roster, task_ids, dict(boundaries), dict(deleted_tasks), digest
+        ),
         previous_digest=previous_digest,
         proposal_digest=proposal_digest,
         absent_indexes=absent_indexes,

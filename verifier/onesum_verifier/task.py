@@ -10,6 +10,7 @@ from .errors import VerificationError
 from .layout import Layout, Shape, select_layout
 from .layout_v2 import Parameters
 
+FIRST_TASK_NAME = "default"
 MIN_MEMBER_COUNT = 1000
 ROUNDS_PER_RECOVERY = 10**9
 
@@ -25,6 +26,15 @@ class Floats:
     squared_radius: int | None
     scalar_count: int
     scalar_bound: int
+
+
+@dataclass(frozen=True)
+class Arm:
+    """The part of the fleet from which a task selects."""
+
+    experiment: bytes
+    start_ppm: int
+    end_ppm: int
 
 
 @dataclass(frozen=True)
@@ -75,6 +85,7 @@ class Link:
     roster: Roster
     task_ids: list[bytes]  # In the order of the encoding, with any repetition.
     boundaries: dict[bytes, Boundary]
+    deleted_tasks: dict[bytes, int]  # Each with the round after its last.
     digest: bytes
 
     @property
@@ -103,6 +114,12 @@ class Task:
     # Both are None in epoch 0.
     epoch: Epoch | None = None
     predecessor: "Task | None" = None
+    # The rest come from the task's versions.
+    name: str = FIRST_TASK_NAME
+    arm: Arm | None = None
+    listed_spec_digest: bytes = b""
+    known_spec_digests: frozenset[bytes] = frozenset()
+    end_round: int | None = None  # The round after the last, once a link shows the task's deletion.
 
     def encode(self) -> bytes:
         """Returns the encoding of the `Task` structure."""
@@ -141,7 +158,9 @@ class Task:
 
     @cached_property
     def spec_digest(self) -> bytes:
-        """The digest of the `TaskSpec`."""
+        """The digest of the `TaskSpec`, or of the listed version's spec."""
+        if self.listed_spec_digest:
+            return self.listed_spec_digest
         parameters = self.parameters
         spec = struct.pack("<2I", parameters.dimension, parameters.value_bits)
         spec += self._encode_norm_bound() + self._encode_value_type()
@@ -155,6 +174,12 @@ class Task:
     def recovery_count(self) -> int:
         """That of the epoch, or 0 in epoch 0."""
         return 0 if self.epoch is None else self.epoch.recovery_count
+
+    def verify_name(self, name_or_id: str) -> None:
+        """Runs the check `task_name`."""
+        if name_or_id not in (self.name, self.digest.hex()):
+            detail = f"it is of the task `{self.name}`; expected `{name_or_id}`, which --task sets"
+            raise VerificationError("task_name", detail)
 
     def find_started_epoch(self, round_number: int) -> Epoch | None:
         """Returns the epoch whose first round is `round_number`, if there is one."""

@@ -47,6 +47,10 @@ const MAX_CACHE_FAILURE_COUNT: u32 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Operation {
+    /// One task if the cursor has a `task_name`, and otherwise all.
+    FindTask,
+    Enroll,
+    InstallCredential,
     FindRound,
     CheckIn {
         training_time: Duration,
@@ -72,10 +76,18 @@ impl Operation {
     /// Whether the request is the same for every device.
     fn is_cacheable(self) -> bool {
         match self {
-            Self::CheckIn { .. } | Self::Model { .. } => true,
+            Self::FindTask | Self::CheckIn { .. } | Self::Model { .. } => true,
             Self::Download { file, .. } => file != ResultFile::Proof,
-            Self::FindRound | Self::Upload { .. } => false,
+            Self::Enroll | Self::InstallCredential | Self::FindRound | Self::Upload { .. } => false,
         }
+    }
+
+    /// Whether the app may encode or decode tensors after the transfer.
+    pub(crate) fn needs_schemas(self) -> bool {
+        matches!(
+            self,
+            Self::FindRound | Self::CheckIn { .. } | Self::Download { .. }
+        )
     }
 }
 
@@ -117,6 +129,15 @@ pub(crate) struct Cursor {
     /// Whether the current URL has given its epochs since the last failure.
     #[serde(default)]
     pub(crate) has_fetched_epochs: bool,
+    /// Whether it has given the task's specs since then.
+    #[serde(default)]
+    pub(crate) has_fetched_specs: bool,
+    /// The schemas that the service has said it lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) unserved_schemas: Vec<Digest>,
+    /// The name or the id that [`Operation::FindTask`] looks for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) task_name: Option<String>,
     /// The witnessed round whose outcome the current URL has confirmed since the last failure.
     #[serde(default)]
     pub(crate) confirmed_round: Option<RoundNumber>,
@@ -190,6 +211,9 @@ impl Cursor {
             is_resumed_download: false,
             extra_request: None,
             has_fetched_epochs: false,
+            has_fetched_specs: false,
+            unserved_schemas: Vec::new(),
+            task_name: None,
             confirmed_round: None,
             rollback: None,
             is_first_request: false,
@@ -249,6 +273,11 @@ impl Cursor {
             Some(index) => &cache_urls[index],
             None => &urls[self.get_url_index()],
         }
+    }
+
+    /// Selects among servers other than the aggregators, so that each failure moves on to the next.
+    pub(crate) fn select_other_url<'a, T>(&self, urls: &'a [T]) -> Option<&'a T> {
+        urls.get((self.url_index as usize + self.failure_count as usize).checked_rem(urls.len())?)
     }
 
     /// The policy of the aggregators.
@@ -455,7 +484,11 @@ impl Cursor {
 
     fn move_to_url(&mut self, url_index: usize) {
         self.get_policy().select_url(url_index);
-        (self.has_fetched_epochs, self.confirmed_round) = (false, None);
+        (
+            self.has_fetched_epochs,
+            self.has_fetched_specs,
+            self.confirmed_round,
+        ) = (false, false, None);
     }
 
     fn confirm_reply(&mut self, reply: Option<UnconfirmedReply>) -> Result<bool> {

@@ -414,12 +414,15 @@ impl Participant {
 
     /// At least the size of an error's body.
     fn get_size_limit(&self, file: ResultFile) -> usize {
-        let task = &self.trust.task;
-        MAX_SMALL_REPLY_BYTES.max(match file {
+        let task = &self
+            .load_specs()
+            .map_or(self.trust.task.clone(), |trust| trust.task);
+        let sizes = task.list_specs().into_iter().map(|task| match file {
             ResultFile::Sum | ResultFile::Sample(_) => compute_max_result_size_of_any_round(task),
             ResultFile::Members => compute_list_size(task.parameters().max_clients),
             _ => 0,
-        })
+        });
+        sizes.fold(MAX_SMALL_REPLY_BYTES, usize::max)
     }
 }
 

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::tasks::MAX_TASK_REPLY_BYTES;
 use crate::{HttpReply, HttpRequest, Participant, Step};
 
 /// The body of the latest request to `/witness`. Background HTTP stacks upload only files.
@@ -28,6 +29,9 @@ const EVIDENCE_FILE: &str = "witness";
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ExtraRequest {
     Epochs,
+    /// The task's catalogue entry.
+    Specs,
+    Schema(Digest),
     Witness,
     /// The outcome of the witnessed round, before a later one replaces it in the witness.
     WitnessedOutcome(RoundNumber),
@@ -52,15 +56,16 @@ impl ExtraRequest {
         match self {
             Self::AttemptMembers(.., size) => size.max(MAX_SMALL_REPLY_BYTES),
             Self::Epochs => MAX_CHAIN_BYTES,
+            Self::Specs | Self::Schema(_) => MAX_TASK_REPLY_BYTES,
             _ => MAX_SMALL_REPLY_BYTES,
         }
     }
 }
 
 impl Participant {
-    /// Returns the trust file at the latest epoch that any process has verified.
+    /// Returns the trust at the latest epoch and spec that any process has verified.
     pub(crate) fn load_trust(&self) -> Result<Trust> {
-        Ok(load_latest_trust(&self.witnesses, &self.trust)?)
+        Ok(load_latest_trust(&self.witnesses, &self.load_specs()?)?)
     }
 
     /// Returns the request that `error` calls for, unless the current URL has had it.
@@ -75,8 +80,10 @@ impl Participant {
                 if cursor.get_policy().has_witness() {
                     return Ok(None);
                 }
-                let evidence =
-                    rollback.select_evidence(self.witnesses.load_witness(&self.trust.task)?);
+                // Another task may have given the device the chain that the aggregator lacks.
+                let task = self.load_trust()?.task;
+                let _ = record_progress(&self.witnesses, &task, None);
+                let evidence = rollback.select_evidence(self.witnesses.load_witness(&task)?);
                 let path = self
                     .store
                     .write_task_file(EVIDENCE_FILE, &evidence.to_bytes())?;
@@ -92,15 +99,23 @@ impl Participant {
                 }
             }
             _ if error.suggests_new_epoch() && !cursor.has_fetched_epochs => {
-                cursor.extra_request = Some(ExtraRequest::Epochs);
-                HttpRequest {
-                    max_reply_bytes: MAX_CHAIN_BYTES as u64,
-                    ..self.build_request(cursor, EPOCHS_PATH)
-                }
+                return Ok(Some(self.request_epochs(cursor)));
+            }
+            _ if error.suggests_new_spec() && !cursor.has_fetched_specs => {
+                return Ok(Some(self.request_specs(cursor)));
             }
             _ => return Ok(None),
         };
         Ok(Some(Step::Send { request }))
+    }
+
+    pub(crate) fn request_epochs(&self, cursor: &mut Cursor) -> Step {
+        cursor.extra_request = Some(ExtraRequest::Epochs);
+        let request = HttpRequest {
+            max_reply_bytes: MAX_CHAIN_BYTES as u64,
+            ..self.build_request(cursor, EPOCHS_PATH)
+        };
+        Step::Send { request }
     }
 
     /// Returns the request that must precede adding an outcome of `later_round` to the witness.
@@ -160,6 +175,12 @@ impl Participant {
                 };
                 return self.advance_settlement(cursor, evidence, reply);
             }
+            ExtraRequest::Specs => {
+                let result = self.store_specs(reply)?;
+                cursor.has_fetched_specs |= result.is_ok();
+                result
+            }
+            ExtraRequest::Schema(digest) => self.store_schema(&mut cursor, digest, reply)?,
             ExtraRequest::RoundToConfirm => return self.advance_confirmation(cursor, reply),
             ExtraRequest::Confirmation => Ok(()),
             ExtraRequest::Witness => {

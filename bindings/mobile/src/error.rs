@@ -93,6 +93,12 @@ pub enum OnesumError {
     /// and prepare the same update again while its round is open.
     #[error("{0}")]
     StaleRoundKeys(String),
+    /// No task has the name, or `findTask` has not found it yet.
+    #[error("{0}")]
+    UnknownTask(String),
+    /// Final: the task takes no more uploads. Its results remain, and `findTask` finds any successor.
+    #[error("{0}")]
+    TaskRetired(String),
 }
 
 impl From<ClientError> for OnesumError {
@@ -132,6 +138,8 @@ impl From<ClientError> for OnesumError {
                 ErrorCode::RoundClosed => Self::RoundClosed,
                 ErrorCode::StaleRoundKeys => Self::StaleRoundKeys,
                 ErrorCode::UpgradeRequired => Self::InvalidConfig,
+                ErrorCode::UnknownTask => Self::UnknownTask,
+                ErrorCode::TaskRetired => Self::TaskRetired,
                 ErrorCode::RoundFull => Self::RoundFull,
                 ErrorCode::WrongModel => Self::WrongModel,
                 ErrorCode::InvalidUpload => Self::InvalidUpload,

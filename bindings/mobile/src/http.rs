@@ -31,6 +31,12 @@ pub enum Step {
     NotSelected { return_in: Duration },
     /// The round's verified model is stored. Call `openModel`.
     ModelDownloaded { round: u64 },
+    /// The task is stored. Call `openTask`.
+    TaskFound { name: String },
+    /// These tasks run rounds. The list is unsigned.
+    TasksListed { names: Vec<String> },
+    /// The device has its credential.
+    Enrolled,
 }
 
 /// A request for the platform's HTTP stack. Sending it more than once is safe.

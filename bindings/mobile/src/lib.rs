@@ -11,6 +11,7 @@ mod check_in;
 mod confirmation;
 mod cursor;
 mod download;
+mod enrolment;
 mod epochs;
 mod error;
 mod http;
@@ -23,6 +24,7 @@ mod result;
 mod round;
 mod settlement;
 mod store;
+mod tasks;
 mod tensors;
 mod upload;
 

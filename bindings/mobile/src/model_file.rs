@@ -169,7 +169,10 @@ impl Participant {
     }
 
     fn get_model_size_limit(&self) -> usize {
-        compute_max_model_size(&self.trust.task)
+        let task = self
+            .load_specs()
+            .map_or(self.trust.task.clone(), |trust| trust.task);
+        (task.list_specs().into_iter().map(compute_max_model_size)).fold(0, usize::max)
     }
 }
 

@@ -4,14 +4,14 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use onesum_client::{
-    CheckInOptions, ClientError, DeviceFile, DeviceStore, FileLock, RequestError, WitnessFile,
-    check_urls, join_url, lock_file,
+    CheckInOptions, ClientError, DeviceFile, FileLock, RequestError, WitnessFile, check_urls,
+    find_spec, get_task_name, join_url, lock_file, read_versions_file,
 };
-use onesum_protocol::{Credential, Digest, Document, RoundNumber, Trust};
+use onesum_protocol::{Digest, RoundNumber, Trust};
 use onesum_tensors::Schema;
 use parking_lot::Mutex;
 use url::Url;
@@ -20,6 +20,7 @@ use crate::cursor::{Cursor, Operation, RetryLimits};
 use crate::error::Result;
 use crate::http::MAX_SMALL_REPLY_BYTES;
 use crate::store::RoundStore;
+use crate::tasks::SPECS_FILE;
 use crate::{HttpReply, HttpRequest, OnesumError, Step};
 
 const DEVICE_FILE: &str = "device.json";
@@ -33,7 +34,7 @@ pub struct ParticipantConfig {
     pub trust_toml: String,
     /// The aggregators' base URLs.
     pub urls: Vec<String>,
-    /// The text of the model's schema, for an app that submits tensors.
+    /// The text of the first task's schema, if neither the trust file nor the service has it.
     #[uniffi(default = None)]
     pub schema_json: Option<String>,
     /// A transfer throws `Unavailable` after this many failed requests without progress. The default
@@ -46,11 +47,16 @@ pub struct ParticipantConfig {
     /// The most threads that prepare an upload. With 1, the library starts none.
     #[uniffi(default = 1)]
     pub thread_count: u32,
+    /// The base URLs of enrolment servers, or of the app's backend that forwards to them.
+    #[uniffi(default = [])]
+    pub enrolment_urls: Vec<String>,
 }
 
-/// What the trust file says about the task.
+/// The task, with its latest known spec.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
 pub struct TaskInfo {
+    /// The task's name. That of the trust file's task is `default`.
+    pub name: String,
     /// The task's digest, in hexadecimal.
     pub digest: String,
     /// The number of values in an update.
@@ -65,16 +71,17 @@ pub struct TaskInfo {
     pub min_member_count: u32,
     /// The Euclidean norm to which an update is clipped, if any.
     pub norm_bound: Option<u64>,
-    /// The hosts that only `downloadUrls` name. For them, the HTTP stack trusts the platform's roots
+    /// The hosts that only `downloadUrls` or `enrolmentUrls` name. For them, the HTTP stack trusts the platform's roots
     /// beside `tlsAuthority`, since a CDN has a public certificate.
     pub download_hosts: Vec<String>,
 }
 
 /// A device in one task. Any number of threads and processes may share its directory.
 /// Calls block on the CPU and the disk, so keep them off the main thread.
-#[derive(Debug, uniffi::Object)]
+#[derive(Clone, Debug, uniffi::Object)]
 pub struct Participant {
-    /// The trust file, without links. Replies are checked against `load_trust`.
+    pub(crate) file_trust: Trust,
+    /// The task's trust when it was opened, without links. Replies are checked against `load_trust`.
     pub(crate) trust: Trust,
     pub(crate) witnesses: WitnessFile,
     pub(crate) store: RoundStore,
@@ -83,9 +90,10 @@ pub struct Participant {
     pub(crate) thread_count: NonZeroUsize,
     urls: Vec<Url>,
     download_urls: Vec<Url>,
-    device_path: PathBuf,
+    pub(crate) enrolment_urls: Vec<Url>,
     /// Saves parsing the history once more in each call. The history itself is never cached.
-    device: Mutex<Option<Arc<DeviceFile>>>,
+    /// All tasks that were opened from one value share it.
+    pub(crate) device: Arc<Mutex<Option<Arc<DeviceFile>>>>,
 }
 
 #[uniffi::export]
@@ -96,14 +104,12 @@ impl Participant {
         let trust = Trust::from_toml(&config.trust_toml).map_err(reject_config)?;
         let schema = config.schema_json.as_deref().map(Schema::from_json);
         let schema = schema.transpose().map_err(reject_config)?;
-        if let Some(schema) = &schema {
-            schema.check_task(&trust.task).map_err(reject_config)?;
-        }
         let urls = parse_urls(&config.urls)?;
-        let download_urls = match config.download_urls.as_slice() {
-            [] => Vec::new(),
-            texts => parse_urls(texts)?,
+        let parse_optional_urls = |texts: &[String]| match texts {
+            [] => Ok(Vec::new()),
+            texts => parse_urls(texts),
         };
+        let download_urls = parse_optional_urls(&config.download_urls)?;
         let thread_count = NonZeroUsize::new(config.thread_count as usize)
             .ok_or_else(|| reject_config("threadCount is 0; expected at least 1"))?;
         let directory = PathBuf::from(config.directory);
@@ -112,35 +118,41 @@ impl Participant {
                 "directory is {directory:?}; expected an absolute path"
             )));
         }
+        let task_directory = directory.join(get_task_id(&trust).to_string());
+        if let Some(schema) = &schema {
+            let versions = read_versions_file(&task_directory.join(SPECS_FILE))?;
+            let task = trust.for_versions(&versions).map_err(reject_config)?.task;
+            find_spec(&task, |spec| schema.check_task(spec)).map_err(reject_config)?;
+        }
         let participant = Self {
-            store: RoundStore::create(directory.join(get_task_id(&trust).to_string()))?,
+            store: RoundStore::create(task_directory)?,
             limits: RetryLimits {
                 url_count: urls.len(),
                 cache_count: download_urls.len(),
                 max_failure_count: config.max_failure_count,
             },
             witnesses: WitnessFile(directory.join(DEVICE_FILE)),
-            device_path: directory.join(DEVICE_FILE),
-            device: Mutex::default(),
+            enrolment_urls: parse_optional_urls(&config.enrolment_urls)?,
+            device: Arc::default(),
+            file_trust: trust.clone(),
             trust,
             schema: schema.map(Arc::new),
             thread_count,
             urls,
             download_urls,
         };
-        let _lock = participant.lock_directory()?;
-        if !participant.device_path.exists() {
-            DeviceFile::generate_key(&participant.device_path)?;
-        }
-        participant.store.delete_temporary_files()?;
-        participant.delete_unused_bodies()?;
+        participant.prepare_directory()?;
         Ok(participant)
     }
 
     /// Describes the task.
     pub fn get_task(&self) -> TaskInfo {
-        let (task, parameters) = (&self.trust.task, self.trust.task.parameters());
+        let task = &self
+            .load_specs()
+            .map_or(self.trust.task.clone(), |trust| trust.task);
+        let parameters = task.parameters();
         TaskInfo {
+            name: get_task_name(task).into(),
             digest: task.digest().to_string(),
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,
@@ -153,37 +165,11 @@ impl Participant {
             .map(str::to_owned),
             min_member_count: parameters.min_member_count,
             norm_bound: parameters.norm_bound,
-            download_hosts: (self.download_urls.iter().filter_map(Url::host_str))
+            download_hosts: (self.download_urls.iter().chain(&self.enrolment_urls))
+                .filter_map(Url::host_str)
                 .filter(|&host| self.urls.iter().all(|url| url.host_str() != Some(host)))
                 .map(str::to_owned)
                 .collect(),
-        }
-    }
-
-    /// Returns the key to send to the enrolment authority, in hexadecimal.
-    pub fn get_public_key(&self) -> Result<String, OnesumError> {
-        Ok(DeviceFile::read_public_key(&self.device_path)?.to_string())
-    }
-
-    /// Checks and stores the enrolment authority's reply. An invalid one changes nothing.
-    /// After a rotation of the enrolment key, call [`Self::find_round`] first, which learns the new key.
-    pub fn install_credential(&self, credential: Vec<u8>) -> Result<(), OnesumError> {
-        let credential = Credential::from_bytes(&credential)
-            .map_err(|error| OnesumError::InvalidCredential(error.to_string()))?;
-        if !self.load_trust()?.task.accepts_credential(&credential) {
-            return Err(ClientError::ForeignCredential.into());
-        }
-        let mut device = self.device.lock();
-        *device = Some(DeviceFile::install_credential(&self.device_path, credential)?.into());
-        Ok(())
-    }
-
-    /// Returns the device's id in hexadecimal, or nothing before it has a credential.
-    pub fn get_device_id(&self) -> Result<Option<String>, OnesumError> {
-        match self.open_device() {
-            Ok(file) => Ok(Some(file.device().id().to_string())),
-            Err(OnesumError::NotEnrolled(_)) => Ok(None),
-            Err(error) => Err(error),
         }
     }
 
@@ -218,8 +204,34 @@ impl Participant {
 impl Participant {
     /// Excludes every other thread and process. The lock is not reentrant.
     pub(crate) fn lock_directory(&self) -> Result<FileLock> {
-        let directory = self.store.get_directory().parent();
-        Ok(lock_file(directory.expect("the store is a subdirectory"))?)
+        Ok(lock_file(self.get_root_directory())?)
+    }
+
+    pub(crate) fn get_root_directory(&self) -> &Path {
+        (self.store.get_directory().parent()).expect("the store is a subdirectory")
+    }
+
+    /// Returns this device in the task of `trust`.
+    pub(crate) fn with_task(&self, trust: Trust) -> Result<Arc<Self>> {
+        let participant = Self {
+            store: RoundStore::create(
+                self.get_root_directory()
+                    .join(get_task_id(&trust).to_string()),
+            )?,
+            trust,
+            ..self.clone()
+        };
+        participant.prepare_directory()?;
+        Ok(participant.into())
+    }
+
+    fn prepare_directory(&self) -> Result<()> {
+        let _lock = self.lock_directory()?;
+        if !self.witnesses.0.exists() {
+            DeviceFile::generate_key(&self.witnesses.0)?;
+        }
+        self.store.delete_temporary_files()?;
+        self.delete_unused_bodies()
     }
 
     pub(crate) fn open_device(&self) -> Result<Arc<DeviceFile>> {
@@ -227,7 +239,7 @@ impl Participant {
         match &*device {
             Some(file) => Ok(Arc::clone(file)),
             None => Ok(Arc::clone(
-                device.insert(DeviceFile::open(&self.device_path)?.into()),
+                device.insert(DeviceFile::open(&self.witnesses.0)?.into()),
             )),
         }
     }
@@ -260,8 +272,16 @@ impl Participant {
     }
 
     /// Returns the next request of the cursor's own operation.
-    pub(crate) fn resume_transfer(&self, cursor: Cursor) -> Result<Step> {
+    pub(crate) fn resume_transfer(&self, mut cursor: Cursor) -> Result<Step> {
+        if cursor.operation.needs_schemas()
+            && let Some(step) = self.plan_schema_request(&mut cursor)?
+        {
+            return Ok(step);
+        }
         match cursor.operation {
+            Operation::FindTask => Ok(self.request_catalogue(&cursor)),
+            Operation::Enroll => self.request_credential(&cursor),
+            Operation::InstallCredential => self.resume_installation(cursor),
             Operation::FindRound => Ok(self.request_round(&cursor)),
             Operation::CheckIn { .. } => Ok(self.request_schedule(&cursor)),
             Operation::Model { round, digest } => self.request_model(cursor, round, digest),
@@ -283,7 +303,19 @@ impl Participant {
         if let Some(request) = cursor.extra_request.take() {
             return self.advance_extra_request(cursor, request, reply);
         }
+        // The transfer's first request cannot fail on the device, so it has not looked for them.
+        if matches!(
+            cursor.operation,
+            Operation::FindRound | Operation::CheckIn { .. }
+        ) && reply.as_ref().is_ok_and(|reply| reply.status == 200)
+            && let Some(step) = self.plan_schema_request(&mut cursor)?
+        {
+            return Ok(step);
+        }
         match cursor.operation {
+            Operation::FindTask => self.advance_task_search(cursor, reply),
+            Operation::Enroll => self.advance_enrolment(cursor, reply),
+            Operation::InstallCredential => self.resume_installation(cursor),
             Operation::FindRound => self.advance_round_search(cursor, reply),
             Operation::CheckIn {
                 training_time,

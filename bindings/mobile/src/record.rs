@@ -79,6 +79,7 @@ pub(crate) enum Refusal {
     ResultExpired,
     InvalidUpload,
     WrongModel,
+    TaskRetired,
 }
 
 impl Refusal {
@@ -91,6 +92,7 @@ impl Refusal {
             OnesumError::ResultExpired(_) => Some(Self::ResultExpired),
             OnesumError::InvalidUpload(_) => Some(Self::InvalidUpload),
             OnesumError::WrongModel(_) => Some(Self::WrongModel),
+            OnesumError::TaskRetired(_) => Some(Self::TaskRetired),
             _ => None,
         }
     }
@@ -103,6 +105,7 @@ impl Refusal {
             Self::ConflictingUpdate => OnesumError::ConflictingUpdate(message),
             Self::ResultExpired => OnesumError::ResultExpired(message),
             Self::InvalidUpload => OnesumError::InvalidUpload(message),
+            Self::TaskRetired => OnesumError::TaskRetired(message),
             Self::WrongModel => OnesumError::WrongModel(message),
         }
     }

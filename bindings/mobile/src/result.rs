@@ -54,7 +54,11 @@ impl Participant {
                 Ok(self.save_fraud_proof(round, files.verify(&trust, round, receipt.as_ref()))?)
             }
         };
-        Ok(Arc::new(RoundResult::new(result, self.schema.clone())))
+        let schema = match &result {
+            Ok(result) => self.load_schema(result.outcome.round().task()),
+            Err(_) => self.load_schema(&trust.task),
+        };
+        Ok(Arc::new(RoundResult::new(result, schema)))
     }
 }
 

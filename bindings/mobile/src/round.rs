@@ -30,6 +30,11 @@ impl OpenRound {
         self.0.round.number().0
     }
 
+    /// Returns the number of values in an update of this round.
+    pub fn get_dimension(&self) -> u32 {
+        self.0.round.task().parameters().dimension
+    }
+
     /// Whether the round admits updates that were trained on `model`. Ask before training.
     pub fn accepts_model(&self, model: Option<String>) -> Result<bool, OnesumError> {
         Ok(self.0.bind_model(parse_model(model)?).is_ok())

@@ -18,7 +18,7 @@ const TEMPORARY_PREFIX: &str = ".tmp";
 /// Far longer than an HTTP stack waits for the next byte.
 const MAX_DOWNLOAD_IDLE_TIME: Duration = Duration::from_secs(300);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RoundStore {
     directory: PathBuf,
 }

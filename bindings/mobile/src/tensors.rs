@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use onesum_client::DeviceStore;
+use onesum_client::{DeviceStore, WitnessStore};
+use onesum_protocol::RoundNumber;
 use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor, Values, bf16, f16};
 use parking_lot::Mutex;
 
@@ -138,13 +139,31 @@ impl Participant {
     ///
     /// `model` is the digest that this device computed before training, never one from a server. It is
     /// null only if the tensors depend on nothing that a server sent.
+    ///
+    /// The schema is that of `round`, or else of the round after the latest outcome that the device has seen.
+    #[uniffi::method(default(round = None))]
     pub fn quantize_tensors(
         &self,
         tensors: &TensorSet,
         weight: u32,
         model: Option<String>,
+        round: Option<u64>,
     ) -> Result<Arc<QuantizedUpdate>, OnesumError> {
-        let (schema, file) = (require_schema(&self.schema)?, self.open_device()?);
+        let task = self.load_specs()?.task;
+        let round = match round {
+            Some(round) => RoundNumber(round),
+            None => (self.witnesses.load_witness(&task)?.outcome)
+                .map_or(RoundNumber::FIRST, |last| last.statement.round().next()),
+        };
+        // The rounds before a migration from version 1 name no schema.
+        let spec = if task.versions().is_empty() {
+            &task
+        } else {
+            task.for_round(round)
+        };
+        let schema = self.load_schema(spec);
+        let (schema, file) = (require_schema(&schema)?, self.open_device()?);
+        (schema.check_task(spec)).map_err(|error| OnesumError::InvalidConfig(error.to_string()))?;
         let model = Model::Digest(parse_model(model)?);
         match schema.encode_with_metrics(
             &tensors.tensors.lock(),
@@ -178,7 +197,8 @@ impl RoundResult {
 }
 
 fn require_schema(schema: &Option<Arc<Schema>>) -> Result<&Schema> {
-    let message = "tensors need a schema; set schemaJson";
+    let message =
+        "tensors need the round's schema; run findRound or checkIn first, or set schemaJson";
     schema
         .as_deref()
         .ok_or_else(|| OnesumError::InvalidConfig(message.into()))

@@ -128,6 +128,7 @@ fn open_participant(directory: &TempDir, trust: &Trust) -> Participant {
         max_failure_count: 1,
         download_urls: Vec::new(),
         thread_count: 1,
+        enrolment_urls: Vec::new(),
     })
     .unwrap()
 }

@@ -1,18 +1,17 @@
 //! The client of one task.
 
-use std::env;
 use std::num::NonZeroUsize;
-use std::path::{self, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use onesum_client::{
     Bundle, CheckInOptions, ClientError, ClientOptions, DeviceFile, Gap, ReplyTime, SubmitOptions,
-    Wait, is_update_attempted, prepare_upload_with_threads, read_key_file,
+    Wait, find_spec, is_update_attempted, prepare_upload_with_threads,
 };
-use onesum_cluster::layout;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{ModelDigest, RoundNumber, SigningKey};
+use onesum_protocol::catalogue::TaskVersion;
+use onesum_protocol::{FIRST_TASK_NAME, ModelDigest, RoundNumber, SigningKey};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -21,41 +20,52 @@ use url::Url;
 
 use crate::arrays::{Encoding, OwnedUpdate, copy_values};
 use crate::device::Device;
-use crate::errors::{CredentialError, IntoPyErr, IntoPyResult, convert_refusal};
+use crate::errors::{IntoPyErr, IntoPyResult, convert_refusal};
 use crate::follower::{Follower, Item};
+use crate::keys::{DELEGATE_KEY, TRAINER_KEY};
 use crate::model::{check_shapes, format_model, resolve_model};
 use crate::results::{CheckReport, RoundResult, separate_gap};
 use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
 };
-use crate::schema::EncodedUpdate;
+use crate::schema::{EncodedUpdate, Schema};
+use crate::tasks::{TaskInfo, parse_task_options};
 use crate::training::{CheckIn, ModelFile, Schedule};
 use crate::trust::Trust;
 use crate::upload::{OpenRound, PreparedUpload, Receipt};
 
-const TRAINER_KEY_VARIABLE: &str = "ONESUM_TRAINER_KEY";
-
 /// A client of one task, for any number of devices and threads.
 #[pyclass(frozen, module = "onesum")]
 pub(crate) struct Client {
+    file_trust: Arc<onesum_protocol::Trust>,
+    /// The task's, with the specs that it had when it was found.
     pub trust: Arc<onesum_protocol::Trust>,
+    is_found_by_name: bool,
     urls: Vec<Url>,
     options: ClientOptions,
     thread_count: NonZeroUsize,
     /// Only `assign_model` and `publish_model` read the file.
     trainer_key_path: Option<PathBuf>,
+    /// Only the calls that change a task read the file.
+    delegate_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
 }
 
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (trust, urls, *, download_urls = None, trainer_key = None, retry_timeout = None, outage_timeout = None, thread_count = 1))]
+    #[pyo3(signature = (trust, urls, *, task = None, download_urls = None, trainer_key = None, delegate_key = None, retry_timeout = None, outage_timeout = None, thread_count = 1))]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "they are keyword arguments in Python"
+    )]
     fn new(
         trust: &Bound<'_, PyAny>,
         urls: &Bound<'_, PyAny>,
+        task: Option<&str>,
         download_urls: Option<&Bound<'_, PyAny>>,
         trainer_key: Option<PathBuf>,
+        delegate_key: Option<PathBuf>,
         retry_timeout: Option<f64>,
         outage_timeout: Option<f64>,
         thread_count: usize,
@@ -75,25 +85,123 @@ impl Client {
         if let Some(seconds) = outage_timeout {
             options.outage_timeout = convert_seconds("outage_timeout", seconds)?;
         }
+        let Trust(task_trust, file_trust) = Trust::resolve(trust)?;
         let client = Self::create(
             trust.py(),
-            Trust::resolve(trust)?,
+            file_trust,
             parse_urls(urls)?,
             options,
-            find_trainer_key(trainer_key, trust)
-                .map(path::absolute)
-                .transpose()?,
+            TRAINER_KEY.find_path(trainer_key, trust)?,
+            DELEGATE_KEY.find_path(delegate_key, trust)?,
         )?;
-        Ok(Self {
+        let client = Self {
             thread_count,
             ..client
-        })
+        };
+        match task {
+            Some(name) => client.for_task(trust.py(), name),
+            None if task_trust.task.versions().is_empty() => Ok(client),
+            None => client.with_versions(task_trust.task.versions(), false),
+        }
     }
 
-    /// The trust file that every reply is checked against.
+    /// Returns a client of the task with this id, or else of the latest task with this name.
+    pub fn for_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
+        let found = block_on(py, self.get_inner(py)?.for_task(name))?;
+        let is_found_by_name = found.trust().task.id().to_string() != name;
+        self.with_versions(found.trust().task.versions(), is_found_by_name)
+    }
+
+    /// Lists every task that the deployment has had. The list is unsigned.
+    fn list_tasks(&self, py: Python<'_>) -> PyResult<Vec<TaskInfo>> {
+        let catalogue = block_on(py, self.get_inner(py)?.fetch_catalogue())?;
+        (catalogue.tasks.iter())
+            .map(|entry| TaskInfo::from_entry(&self.file_trust, entry))
+            .collect()
+    }
+
+    /// Creates a task with the delegate key, and returns its client.
+    #[pyo3(signature = (name, dimension_or_schema, /, **options))]
+    pub fn create_task(
+        &self,
+        name: &str,
+        dimension_or_schema: &Bound<'_, PyAny>,
+        options: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Self> {
+        let (py, options) = (
+            dimension_or_schema.py(),
+            parse_task_options(Some(dimension_or_schema), options)?,
+        );
+        let (first, key) = self.prepare_task_change(py)?;
+        self.with_versions(
+            &block_on(py, first.create_task(name, &options, &key))?.versions,
+            false,
+        )
+    }
+
+    /// Gives a task another spec from eight rounds ahead, with the delegate key. Options that are not given keep their values.
+    #[pyo3(signature = (name, dimension_or_schema = None, /, **options))]
+    fn reshape_task(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        dimension_or_schema: Option<&Bound<'_, PyAny>>,
+        options: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<TaskInfo> {
+        let options = parse_task_options(dimension_or_schema, options)?;
+        let (first, key) = self.prepare_task_change(py)?;
+        TaskInfo::from_entry(
+            &self.file_trust,
+            &block_on(py, first.reshape_task(name, &options, &key))?,
+        )
+    }
+
+    /// Makes a task's open round its last with uploads, with the delegate key. Its results remain.
+    fn retire_task(&self, py: Python<'_>, name: &str) -> PyResult<TaskInfo> {
+        let (first, key) = self.prepare_task_change(py)?;
+        TaskInfo::from_entry(
+            &self.file_trust,
+            &block_on(py, first.retire_task(name, &key))?,
+        )
+    }
+
+    /// Returns the schema of a round, by default of the open one, or `None` if the service has none for it.
+    #[pyo3(signature = (round_number = None))]
+    fn fetch_schema(&self, py: Python<'_>, round_number: Option<i64>) -> PyResult<Option<Schema>> {
+        let (client, round) = (
+            self.get_inner(py)?,
+            round_number.map(convert_round_number).transpose()?,
+        );
+        let schema = block_on(py, async {
+            let spec = match round {
+                Some(round) => client.fetch_round_trust(round).await?.task,
+                None => client.fetch_open_round().await?.round.task().clone(),
+            };
+            client.fetch_schema(&spec).await
+        })?;
+        Ok(schema.map(Schema))
+    }
+
+    /// Like `Schema.check_task`, but looks for a reshape before it raises.
+    fn _check_schema(&self, py: Python<'_>, schema: &Schema) -> PyResult<()> {
+        self.check_schema(py, &schema.0)
+    }
+
+    /// Returns the `schema_digest` of a round, as of the latest `fetch_schedule`.
+    fn _get_schema_digest(&self, py: Python<'_>, round_number: i64) -> PyResult<Option<String>> {
+        let trust = self.get_inner(py)?.get_latest_trust();
+        let spec = trust.task.for_round(convert_round_number(round_number)?);
+        Ok(spec
+            .parameters()
+            .schema_digest
+            .map(|digest| digest.to_string()))
+    }
+
+    /// What every reply is checked against: the trust file, with the task's latest known spec.
     #[getter(trust)]
-    fn get_trust(&self) -> Trust {
-        Trust(Arc::clone(&self.trust))
+    fn get_trust(&self, py: Python<'_>) -> PyResult<Trust> {
+        let latest = self.get_inner(py)?.get_latest_trust();
+        Trust::for_versions(&self.file_trust, latest.task.versions())
     }
 
     /// The aggregators' base URLs.
@@ -208,7 +316,8 @@ impl Client {
         let trainer_key = self.read_trainer_key(py)?;
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         let digest = resolve_model(model)?;
-        model.map_or(Ok(()), |model| check_shapes(client.trust(), model))?;
+        let trust = block_on_with_timeout(py, timeout, client.fetch_round_trust(round))?;
+        model.map_or(Ok(()), |model| check_shapes(&trust, model))?;
         block_on_with_timeout(
             py,
             timeout,
@@ -413,10 +522,7 @@ impl Client {
     ) -> PyResult<Bound<'py, RoundResult>> {
         let client = self.get_device_client(py, select_witness_device(device, receipt))?;
         let round = convert_round_number(round_number)?;
-        let (trust, receipt) = (
-            Arc::clone(&self.trust),
-            receipt.map(|receipt| &receipt.signed),
-        );
+        let receipt = receipt.map(|receipt| &receipt.signed);
         let audit = async {
             bundle_directory
                 .as_deref()
@@ -426,6 +532,7 @@ impl Client {
                 .audit_round(round, receipt, convert_wait(wait))
                 .await?;
             if let Some(directory) = bundle_directory {
+                let trust = client.get_latest_trust();
                 run_blocking(move || bundle.write(&directory, &trust.task)).await?;
             }
             Ok::<_, ClientError>(result)
@@ -438,7 +545,7 @@ impl Client {
     }
 
     /// Iterates over the verified results from `first_round_number` on, aborted rounds included.
-    /// Without `wait`, the iteration ends at the first round that has no outcome yet.
+    /// It ends after a retired task's last round, and without `wait` at the first round that has no outcome yet.
     #[pyo3(signature = (first_round_number = 1, *, wait = true))]
     fn follow_results(this: Py<Self>, first_round_number: i64, wait: bool) -> PyResult<Follower> {
         let first_round = convert_round_number(first_round_number)?;
@@ -476,7 +583,16 @@ impl Client {
         keywords.set_item("download_urls", download_urls.collect::<Vec<_>>())?;
         keywords.set_item("thread_count", self.thread_count.get())?;
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
-        Ok(((self.get_trust(), self.urls()), keywords))
+        keywords.set_item("delegate_key", &self.delegate_key_path)?;
+        let task = &self.trust.task;
+        keywords.set_item("task", task.definition().map(|_| task.id().to_string()))?;
+        Ok((
+            (
+                Trust::from_file_trust(Arc::clone(&self.file_trust)),
+                self.urls(),
+            ),
+            keywords,
+        ))
     }
 
     fn __repr__(&self) -> String {
@@ -491,8 +607,12 @@ impl Client {
         urls: Vec<Url>,
         options: ClientOptions,
         trainer_key_path: Option<PathBuf>,
+        delegate_key_path: Option<PathBuf>,
     ) -> PyResult<Self> {
         let client = Self {
+            file_trust: Arc::clone(&trust),
+            is_found_by_name: false,
+            delegate_key_path,
             trust,
             urls,
             options,
@@ -507,10 +627,53 @@ impl Client {
     /// Returns this process's client. The GIL keeps `os.fork` out of the critical section.
     pub fn get_inner(&self, _py: Python<'_>) -> PyResult<onesum_client::Client> {
         let create = || {
-            let (trust, urls) = (Arc::clone(&self.trust), self.urls.clone());
-            onesum_client::Client::with_options(trust, urls, self.options.clone()).into_py_result()
+            let (trust, urls) = (Arc::clone(&self.file_trust), self.urls.clone());
+            onesum_client::Client::with_options(trust, urls, self.options.clone())
+                .and_then(|first| {
+                    first.with_task_trust((*self.trust).clone(), self.is_found_by_name)
+                })
+                .into_py_result()
         };
         self.inner.lock().get_or_create(create).cloned()
+    }
+
+    fn check_schema(&self, py: Python<'_>, schema: &onesum_tensors::Schema) -> PyResult<()> {
+        let client = self.get_inner(py)?;
+        let check_specs = || {
+            find_spec(&client.get_latest_trust().task, |spec| {
+                schema.check_task(spec)
+            })
+        };
+        match check_specs() {
+            Err(_) if block_on(py, async { PyResult::Ok(client.refresh_specs().await) })? => {
+                check_specs()
+            }
+            result => result,
+        }
+        .into_py_result()
+    }
+
+    fn with_versions(&self, versions: &[TaskVersion], is_found_by_name: bool) -> PyResult<Self> {
+        Ok(Self {
+            file_trust: Arc::clone(&self.file_trust),
+            trust: Trust::for_versions(&self.file_trust, versions)?.0,
+            is_found_by_name,
+            urls: self.urls.clone(),
+            options: self.options.clone(),
+            thread_count: self.thread_count,
+            trainer_key_path: self.trainer_key_path.clone(),
+            delegate_key_path: self.delegate_key_path.clone(),
+            inner: Mutex::new(ProcessLocal::EMPTY),
+        })
+    }
+
+    /// Returns the client of the first task, whose trainers a new task has by default, and the delegate key.
+    fn prepare_task_change(&self, py: Python<'_>) -> PyResult<(onesum_client::Client, SigningKey)> {
+        let key = DELEGATE_KEY.read_key(py, self.delegate_key_path.as_deref())?;
+        Ok((
+            block_on(py, self.get_inner(py)?.for_task(FIRST_TASK_NAME))?,
+            key,
+        ))
     }
 
     /// Like [`Self::get_inner`], with the witness of `device`.
@@ -527,12 +690,7 @@ impl Client {
     }
 
     fn read_trainer_key(&self, py: Python<'_>) -> PyResult<SigningKey> {
-        let key_path = self.trainer_key_path.as_ref().ok_or_else(|| {
-            CredentialError::new_err(format!(
-                "assigning a model to a round needs the deployment's authority/trainer.key; set {TRAINER_KEY_VARIABLE} to its path, or pass trainer_key to onesum.Client"
-            ))
-        })?;
-        py.detach(|| read_key_file(key_path)).into_py_result()
+        TRAINER_KEY.read_key(py, self.trainer_key_path.as_deref())
     }
 
     fn export_result<'py>(
@@ -542,8 +700,8 @@ impl Client {
         result: Result<onesum_client::RoundResult, Gap>,
     ) -> PyResult<Bound<'py, RoundResult>> {
         match result {
-            Ok(result) => RoundResult::export(py, &self.trust, result),
-            Err(gap) => RoundResult::export_gap(py, &self.trust, gap, round),
+            Ok(result) => RoundResult::export(py, result),
+            Err(gap) => RoundResult::export_gap(py, gap, round),
         }
     }
 
@@ -553,7 +711,8 @@ impl Client {
         update: &Bound<'_, PyAny>,
         model: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<OwnedUpdate> {
-        let (task, given) = (&self.trust.task, resolve_model(model)?);
+        let (py, client) = (update.py(), self.get_inner(update.py())?);
+        let (task, given) = (&client.get_latest_trust().task, resolve_model(model)?);
         let Ok(encoded) = update.cast::<EncodedUpdate>().map(Bound::get) else {
             return Ok(OwnedUpdate {
                 values: copy_values(update, task)?,
@@ -561,13 +720,13 @@ impl Client {
                 encoding: Encoding::default(),
             });
         };
-        encoded.schema.check_task(task).into_py_result()?;
+        self.check_schema(py, &encoded.schema)?;
         let bound = encoded.model_digest;
         if given != bound && given != ModelDigest::NONE {
             return Err(ClientError::InconsistentModel { bound, given }.into_py_err());
         }
         Ok(OwnedUpdate {
-            values: copy_values(encoded.values.bind(update.py()), task)?,
+            values: copy_values(encoded.values.bind(py), task)?,
             model_digest: bound,
             encoding: encoded.encoding.clone(),
         })
@@ -583,24 +742,8 @@ fn select_witness_device<'a>(
     (device.map(|device| &device.0)).or(receipt_device.filter(|file| file.path().exists()))
 }
 
-/// Returns the trainer key's path in the deployment at `directory`.
-pub(crate) fn build_trainer_key_path(directory: &path::Path) -> PathBuf {
-    directory
-        .join(layout::AUTHORITY_DIRECTORY)
-        .join(layout::TRAINER_KEY_FILE)
-}
-
-/// Returns `argument`, or the path in the environment, or the key of the deployment that holds `trust`.
-fn find_trainer_key(argument: Option<PathBuf>, trust: &Bound<'_, PyAny>) -> Option<PathBuf> {
-    let variable = env::var_os(TRAINER_KEY_VARIABLE).filter(|value| !value.is_empty());
-    argument.or(variable.map(PathBuf::from)).or_else(|| {
-        let path = build_trainer_key_path(trust.extract::<PathBuf>().ok()?.parent()?);
-        path.exists().then_some(path)
-    })
-}
-
 /// Accepts one URL or a sequence of them.
-fn parse_urls(urls: &Bound<'_, PyAny>) -> PyResult<Vec<Url>> {
+pub(crate) fn parse_urls(urls: &Bound<'_, PyAny>) -> PyResult<Vec<Url>> {
     let texts: Vec<String> = urls
         .extract()
         .map(|url| vec![url])

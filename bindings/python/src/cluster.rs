@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use onesum_client::ClientOptions;
 use onesum_cluster::{Cluster, InitOptions, Role, layout};
-use onesum_protocol::RoundNumber;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{FIRST_TASK_NAME, RoundNumber, TaskId};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyDict, PyTuple};
 use tempfile::TempDir;
 
-use crate::client::{Client, build_trainer_key_path};
+use crate::client::Client;
 use crate::device::{Device, Enroller};
 use crate::errors::{ClusterError, IntoPyResult};
+use crate::keys::{DELEGATE_KEY, TRAINER_KEY};
 use crate::runtime::{ProcessLocal, block_on};
 use crate::schema::Schema;
 
@@ -31,7 +33,7 @@ pub(crate) struct LocalCluster {
     /// The deployment's directory, with the nodes' logs in `logs`.
     #[pyo3(get)]
     directory: PathBuf,
-    /// A client of every aggregator, with the trainer key.
+    /// A client of every aggregator, with the trainer key and the delegate key.
     #[pyo3(get)]
     client: Py<Client>,
     /// The names that `kill_node` and `start_node` take.
@@ -100,11 +102,19 @@ impl LocalCluster {
             Arc::new(cluster.get_trust().clone()),
             cluster.get_aggregator_urls(),
         );
-        let key_path = build_trainer_key_path(directory.path());
+        let [trainer_key, delegate_key] =
+            [TRAINER_KEY, DELEGATE_KEY].map(|role| Some(role.build_path(directory.path())));
         Ok(Self {
             client: Py::new(
                 py,
-                Client::create(py, trust, urls, ClientOptions::default(), Some(key_path))?,
+                Client::create(
+                    py,
+                    trust,
+                    urls,
+                    ClientOptions::default(),
+                    trainer_key,
+                    delegate_key,
+                )?,
             )?,
             directory: directory.path().to_owned(),
             node_names: cluster
@@ -129,7 +139,23 @@ impl LocalCluster {
     /// The path of the key that assigns models to rounds.
     #[getter]
     fn trainer_key_path(&self) -> PathBuf {
-        build_trainer_key_path(&self.directory)
+        TRAINER_KEY.build_path(&self.directory)
+    }
+
+    /// Calls `Client.create_task`, and returns the task's client once its first round is open.
+    #[pyo3(signature = (name, dimension_or_schema, /, **options))]
+    fn create_task(
+        &self,
+        name: &str,
+        dimension_or_schema: &Bound<'_, PyAny>,
+        options: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Client> {
+        let (py, client) = (
+            dimension_or_schema.py(),
+            (self.client.get()).create_task(name, dimension_or_schema, options)?,
+        );
+        block_on(py, client.get_inner(py)?.fetch_open_round())?;
+        Ok(client)
     }
 
     /// Enrols `count` new devices, whose files are deleted with the cluster.
@@ -138,11 +164,16 @@ impl LocalCluster {
         enroller.enroll_devices(py, count, self.directory.join(DEVICE_DIRECTORY))
     }
 
-    /// Closes the open round before its deadline, and returns its number once every running
-    /// aggregator offers the next round.
-    fn close_round(&self, py: Python<'_>) -> PyResult<u64> {
+    /// Closes the open round of `task` before its deadline, and returns its number once every running
+    /// aggregator offers the next round, or none.
+    #[pyo3(signature = (task = None))]
+    fn close_round(&self, py: Python<'_>, task: Option<&str>) -> PyResult<u64> {
         let client = self.client.get().get_inner(py)?;
         block_on(py, async {
+            let client = client
+                .for_task(task.unwrap_or(FIRST_TASK_NAME))
+                .await
+                .into_py_result()?;
             let mut nodes = self.nodes.lock().await;
             let cluster = get_cluster(&mut nodes)?;
             let round = client
@@ -151,23 +182,24 @@ impl LocalCluster {
                 .into_py_result()?
                 .round
                 .number();
-            write_close(cluster, round).await?;
+            write_close(cluster, client.trust().task.id(), round).await?;
             let nodes = cluster.get_nodes().iter();
             for node in
                 nodes.filter(|node| node.role == Role::Aggregator && cluster.is_running(&node.name))
             {
                 let client =
-                    onesum_client::Client::new(cluster.get_trust().clone(), vec![node.url.clone()]);
+                    onesum_client::Client::new(client.get_latest_trust(), vec![node.url.clone()]);
                 let client = client.into_py_result()?;
-                while client
-                    .fetch_open_round()
-                    .await
-                    .into_py_result()?
-                    .round
-                    .number()
-                    <= round
-                {
-                    tokio::time::sleep(ROUND_POLL_INTERVAL).await;
+                loop {
+                    match client.fetch_open_round().await {
+                        Ok(open) if open.round.number() <= round => {
+                            tokio::time::sleep(ROUND_POLL_INTERVAL).await
+                        }
+                        Err(error) if error.code() != Some(ErrorCode::TaskRetired) => {
+                            return Err(error).into_py_result();
+                        }
+                        _ => break,
+                    }
                 }
             }
             PyResult::Ok(round.0)
@@ -185,11 +217,13 @@ impl LocalCluster {
         })
     }
 
-    /// Starts a node that is down, without waiting until it is ready.
+    /// Starts a node that is down, or that a command has added, without waiting until it is ready.
     fn start_node(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         block_on(py, async {
             let mut nodes = self.nodes.lock().await;
-            get_cluster(&mut nodes)?.start(name).into_py_result()
+            let cluster = get_cluster(&mut nodes)?;
+            cluster.load_added_nodes().into_py_result()?;
+            cluster.start(name).into_py_result()
         })
     }
 
@@ -260,10 +294,15 @@ fn get_cluster(nodes: &mut ProcessLocal<Nodes>) -> PyResult<&mut Cluster> {
     })
 }
 
-async fn write_close(cluster: &Cluster, round: RoundNumber) -> PyResult<()> {
+async fn write_close(cluster: &Cluster, task_id: TaskId, round: RoundNumber) -> PyResult<()> {
     let admin = cluster.connect_admin().await.into_py_result()?;
     let ledger = admin.verify_ledger().await.map_err(convert_error)?;
-    ledger.close_round(round).await.map_err(convert_error)
+    (ledger
+        .run_on_task(&task_id.to_string(), async |ledger| {
+            ledger.close_round(round).await
+        })
+        .await)
+        .map_err(convert_error)
 }
 
 fn convert_error(error: impl ToString) -> PyErr {

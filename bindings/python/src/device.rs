@@ -6,14 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_client::{DeviceFile, DeviceStore, TrainingToken};
+use onesum_client::{ClientOptions, DeviceFile, DeviceStore, TrainingToken, enroll_device};
 use onesum_protocol::{Credential, DeviceId, Document, SigningKey};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::client::parse_urls;
 use crate::errors::{CredentialError, FileError, IntoPyResult};
 use crate::privacy::Guarantee;
 use crate::runtime::{block_on, run_blocking};
+use crate::trust::Trust;
 
 /// Device files written at a time. Each waits for two fsyncs, which the file system can batch.
 const MAX_CONCURRENT_WRITES: usize = 32;
@@ -35,6 +37,24 @@ impl Device {
     fn generate_key(py: Python<'_>, path: PathBuf) -> PyResult<String> {
         let public_key = py.detach(|| DeviceFile::generate_key(path));
         Ok(public_key.into_py_result()?.to_string())
+    }
+
+    /// Enrols the key in the device file at `path` with the enrolment servers at `urls`, and returns the device.
+    /// A missing file is created, and an enrolled device renews its credential. `token` is the app's attestation.
+    #[staticmethod]
+    #[pyo3(signature = (path, trust, urls, *, token = None))]
+    fn enroll(
+        path: PathBuf,
+        trust: &Bound<'_, PyAny>,
+        urls: &Bound<'_, PyAny>,
+        token: Option<String>,
+    ) -> PyResult<Self> {
+        let (py, trust, urls) = (trust.py(), Trust::resolve(trust)?.1, parse_urls(urls)?);
+        let file = block_on(
+            py,
+            enroll_device(&path, &trust, urls, token, ClientOptions::default()),
+        )?;
+        Ok(Self(file.into()))
     }
 
     /// Stores the credential for the key in a device file, and returns the enrolled device.

@@ -49,8 +49,10 @@ import_exceptions!(
     SchemaMismatchError,
     PrivacyBudgetError,
     StaleUpdateError,
+    TaskRetiredError,
     TensorError,
     UnavailableError,
+    UnknownTaskError,
     UpdateReusedError,
     VerificationError,
     WaitTimeoutError,
@@ -87,6 +89,7 @@ impl IntoPyErr for ClientError {
             | Self::InvalidUrl(_)
             | Self::ModelTooLarge { .. }
             | Self::ModelShape(_)
+            | Self::TaskOptions(_)
             | Self::TrainingTooLong { .. }
             | Self::UplinkTooSlow { .. }
             | Self::Assignment(AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest) => {
@@ -95,7 +98,7 @@ impl IntoPyErr for ClientError {
             Self::ForeignCredential | Self::CredentialReplaced(_) | Self::Assignment(_) => {
                 CredentialError::new_err(message)
             }
-            Self::Submission(SubmissionError::NotSelected(_)) => {
+            Self::Submission(SubmissionError::NotSelected(_)) | Self::TooSoon { .. } => {
                 convert_refusal(message, ErrorCode::NotSelected)
             }
             Self::WrongModel { .. } => convert_refusal(message, ErrorCode::WrongModel),
@@ -117,7 +120,7 @@ impl IntoPyErr for ClientError {
             Self::ConflictingUpdate(receipt) => {
                 ConflictingUpdateError::new_err((message, Receipt::from(*receipt)))
             }
-            Self::Rollback(_) => RollbackError::new_err(message),
+            Self::Rollback(_) | Self::TaskNameReused(_) => RollbackError::new_err(message),
             Self::RoundInGap(gap) => RoundInGapError::new_err((message, gap.next_round.0)),
             Self::RoundPassed { .. } | Self::ReceiptSuperseded(_) => {
                 convert_refusal(message, ErrorCode::RoundClosed)
@@ -136,6 +139,7 @@ impl IntoPyErr for ClientError {
             Self::Verification(_)
             | Self::Bundle(BundleError::SumMismatch)
             | Self::Epoch(_)
+            | Self::OtherTask { .. }
             | Self::MissingFile(_)
             | Self::Receipt(_)
             | Self::UntrustedReceiptKey(_) => VerificationError::new_err(message),
@@ -244,6 +248,8 @@ pub(crate) fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
         ErrorCode::InvalidUpload => InvalidUploadError::new_err(arguments),
         ErrorCode::ModelPending => ModelPendingError::new_err(arguments),
         ErrorCode::ModelConflict => ModelConflictError::new_err(arguments),
+        ErrorCode::TaskRetired => TaskRetiredError::new_err(arguments),
+        ErrorCode::UnknownTask => UnknownTaskError::new_err(arguments),
         _ => RefusedError::new_err(arguments),
     }
 }

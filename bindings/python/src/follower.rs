@@ -101,12 +101,9 @@ impl Follower {
                     }),
                 Item::Result => block_on(py, stop_at_pending(follower.fetch_next_result(wait)))?
                     .map(|result| match result {
-                        Ok(result) => {
-                            RoundResult::export(py, &client.trust, result)?.into_py_any(py)
-                        }
+                        Ok(result) => RoundResult::export(py, result)?.into_py_any(py),
                         Err(gap) => {
-                            RoundResult::export_gap(py, &client.trust, gap, gap.last_round())?
-                                .into_py_any(py)
+                            RoundResult::export_gap(py, gap, gap.last_round())?.into_py_any(py)
                         }
                     }),
             };
@@ -118,7 +115,14 @@ async fn stop_at_pending<T>(
     fetch: impl Future<Output = Result<T, ClientError>>,
 ) -> Result<Option<Result<T, Gap>>, ClientError> {
     match separate_gap(fetch).await {
-        Err(ClientError::Refused(problem)) if problem.code == ErrorCode::OutcomePending => Ok(None),
+        Err(ClientError::Refused(problem))
+            if matches!(
+                problem.code,
+                ErrorCode::OutcomePending | ErrorCode::TaskRetired
+            ) =>
+        {
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }

@@ -9,6 +9,7 @@ mod cluster;
 mod device;
 mod errors;
 mod follower;
+mod keys;
 mod lazy_statics;
 mod lineage;
 mod model;
@@ -16,6 +17,7 @@ mod privacy;
 mod results;
 mod runtime;
 mod schema;
+mod tasks;
 mod testing;
 mod training;
 mod trust;
@@ -35,6 +37,7 @@ mod _native {
         results::{CheckReport, MemberSet, Outcome, RoundResult, verify_bundle},
         runtime::draw_outage_pause,
         schema::{EncodedUpdate, Schema, WeightedMean},
+        tasks::TaskInfo,
         testing::prepare_oversized_upload,
         training::{CheckIn, ModelFile, Schedule},
         trust::Trust,

@@ -1,10 +1,9 @@
 //! Verified outcomes and sums.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use numpy::PyArray1;
-use onesum_client::{Bundle, ClientError, Gap};
+use onesum_client::{Bundle, ClientError, Gap, get_task_name, select_task};
 use onesum_protocol::{AbortReason, Hashable, RoundNumber, VerifiedOutcome};
 use pyo3::prelude::*;
 use pyo3::types::PyRange;
@@ -134,7 +133,8 @@ pub(crate) struct MemberSet {
 /// An outcome with its verified sum.
 #[pyclass(frozen, extends = Outcome, module = "onesum")]
 pub(crate) struct RoundResult {
-    pub trust: Arc<onesum_protocol::Trust>,
+    /// The round's spec, unless it is in a gap.
+    pub spec: Option<onesum_protocol::Task>,
     /// The error is the `abort_reason` with its description.
     sum: Result<Py<PyArray1<i64>>, (&'static str, String)>,
     members: Option<onesum_protocol::MemberList>,
@@ -165,7 +165,6 @@ impl RoundResult {
 impl RoundResult {
     pub fn export<'py>(
         py: Python<'py>,
-        trust: &Arc<onesum_protocol::Trust>,
         result: onesum_client::RoundResult,
     ) -> PyResult<Bound<'py, Self>> {
         let sum = match result.abort_reason() {
@@ -178,7 +177,7 @@ impl RoundResult {
             }
         };
         let this = Self {
-            trust: Arc::clone(trust),
+            spec: Some(result.outcome.round().task().clone()),
             sum,
             members: result.members,
             is_receipt_included: result.is_receipt_included,
@@ -190,12 +189,11 @@ impl RoundResult {
     /// Reports `gap` as the aborted result of `round`.
     pub fn export_gap<'py>(
         py: Python<'py>,
-        trust: &Arc<onesum_protocol::Trust>,
         gap: Gap,
         round: RoundNumber,
     ) -> PyResult<Bound<'py, Self>> {
         let this = Self {
-            trust: Arc::clone(trust),
+            spec: None,
             sum: Err((GAP_REASON, gap.to_string())),
             members: None,
             is_receipt_included: false,
@@ -251,23 +249,31 @@ pub(crate) async fn separate_gap<T>(
     }
 }
 
-/// Runs the full audit on a bundle directory, offline, and checks that it includes `receipt`.
+/// Runs the full audit on a bundle directory, offline, and checks that it is of `task` and includes `receipt`.
+/// The default task is that of `trust`.
 #[pyfunction]
-#[pyo3(signature = (directory, trust, *, receipt = None))]
+#[pyo3(signature = (directory, trust, *, task = None, receipt = None))]
 pub(crate) fn verify_bundle<'py>(
     directory: PathBuf,
     trust: &Bound<'py, PyAny>,
+    task: Option<String>,
     receipt: Option<&Receipt>,
 ) -> PyResult<Bound<'py, RoundResult>> {
-    let (py, trust) = (trust.py(), Trust::resolve(trust)?);
-    let (audit_trust, receipt) = (
-        Arc::clone(&trust),
+    let (py, trust) = (trust.py(), Trust::resolve(trust)?.0);
+    let (task, receipt) = (
+        task.unwrap_or_else(|| get_task_name(&trust.task).into()),
         receipt.map(|receipt| receipt.signed.clone()),
     );
     let audit = run_blocking(move || {
-        Bundle::read(&directory, &audit_trust.task)?.audit(&audit_trust, receipt.as_ref())
+        let own = Bundle::read_trust(&directory, &trust, &task)?;
+        // The trust of a created task stands for its id, which a later task with its name lacks.
+        let own = match trust.task.definition() {
+            Some(_) => select_task(&trust, &trust.task.id().to_string(), own.task.versions())?,
+            None => own,
+        };
+        Bundle::read(&directory, &own.task)?.audit(&own, receipt.as_ref())
     });
-    RoundResult::export(py, &trust, block_on(py, audit)?)
+    RoundResult::export(py, block_on(py, audit)?)
 }
 
 /// Returns the name that the HTTP API and the command line use.

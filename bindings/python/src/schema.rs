@@ -149,9 +149,9 @@ impl Schema {
         self.0.digest().to_string()
     }
 
-    /// Raises `SchemaMismatchError` unless the task of `trust` was created for this schema.
+    /// Raises `SchemaMismatchError` unless a spec of the task of `trust` has this schema.
     fn check_task(&self, trust: &Trust) -> PyResult<()> {
-        self.0.check_task(&trust.0.task).into_py_result()
+        onesum_client::find_spec(&trust.0.task, |spec| self.0.check_task(spec)).into_py_result()
     }
 
     /// Matches `tensors` and `metrics` by name, then clips, weights, rounds and flattens them, and adds
@@ -205,7 +205,11 @@ impl Schema {
 
     /// Returns the members' weighted mean from a result of this schema's task.
     fn decode(&self, py: Python<'_>, result: PyRef<'_, RoundResult>) -> PyResult<WeightedMean> {
-        self.0.check_encoding(&result.trust.task).into_py_result()?;
+        (result
+            .spec
+            .iter()
+            .try_for_each(|spec| self.0.check_encoding(spec)))
+        .into_py_result()?;
         self.decode_array(
             result.sum()?.bind(py),
             Some(result.as_super().member_count()),

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use onesum_client::{DeviceFile, ReplyTime};
+use onesum_client::{DeviceFile, DeviceStore, ReplyTime};
 use onesum_protocol::Document;
 use pyo3::prelude::*;
 
 use crate::device::Device;
-use crate::errors::VerificationError;
+use crate::errors::{IntoPyResult, VerificationError};
 use crate::model::resolve_model;
 
 /// The round that takes uploads, as attested enclave replicas announced it.
@@ -34,9 +34,17 @@ impl OpenRound {
         self.0.remaining.as_secs_f64()
     }
 
-    /// Whether `device` is in the round's cohort. Ask before training.
-    fn is_selected(&self, device: &Device) -> bool {
-        self.0.round.is_selected(device.get_device_id())
+    /// The number of values in an update of this round.
+    #[getter]
+    fn dimension(&self) -> u32 {
+        self.0.round.task().parameters().dimension
+    }
+
+    /// Whether `device` is in the round's cohort, and far enough from its last round. Ask before training.
+    fn is_selected(&self, py: Python<'_>, device: &Device) -> PyResult<bool> {
+        let round = &self.0.round;
+        let is_separated = py.detach(|| device.0.is_round_separated(round.task(), round.number()));
+        Ok(is_separated.into_py_result()? && round.is_selected(device.get_device_id()))
     }
 
     /// Whether the round is paused until the trainer assigns its model. It accepts none until then.

@@ -31,6 +31,7 @@ impl CheckIns {
         let models = head.models.range(head.pending_round()..);
         let reply = CheckInReply {
             task_digest: head.trust.task.digest(),
+            spec_version: head.trust.task.spec_version(),
             has_models: self.has_models,
             round_duration_ms: head.get_round_duration().as_millis() as u64,
             pending_round: head.pending_round(),

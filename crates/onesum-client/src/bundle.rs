@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use onesum_fs::{get_parent_directory, sync_directory};
+use onesum_protocol::catalogue::TaskVersions;
 use onesum_protocol::{
-    Certificate, Document, EpochChain, EpochError, MigrationRequired, Outcome, Receipt,
-    RoundNumber, Task, Trust, VerificationError, Version, compute_max_opening_size,
+    Certificate, CertificateError, Document, EpochChain, EpochError, MigrationRequired, Outcome,
+    Receipt, RoundNumber, Task, Trust, VerificationError, Version, compute_max_opening_size,
     compute_max_result_size_of_any_round, join_result, split_result,
 };
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -20,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{MAX_SMALL_FILE_BYTES, parse_versioned_json, read_file};
 use crate::result::{compute_list_size, verify_outcome};
-use crate::{ClientError, FileError, ResultFiles, RoundResult, npy};
+use crate::{
+    ClientError, FileError, ResultFiles, RoundResult, npy, read_versions_file, select_task,
+};
 
 const MANIFEST_FILE: &str = "bundle.json";
 const EPOCHS_FILE: &str = "epochs.bin";
@@ -30,7 +33,9 @@ const MEMBERS_FILE: &str = "members.bin";
 const SUM_FILE: &str = "sum.npy";
 const OPENING_FILE: &str = "opening.bin";
 const RESULT_FILE: &str = "result.bin";
-const FILE_NAMES: [&str; 8] = [
+const TASK_FILE: &str = "task.bin";
+const FILE_NAMES: [&str; 9] = [
+    TASK_FILE,
     MANIFEST_FILE,
     EPOCHS_FILE,
     OUTCOME_FILE,
@@ -89,7 +94,21 @@ impl Bundle {
         self.files.verify(trust, self.round, receipt)
     }
 
-    /// Reads the bundle in `directory`. `task` bounds the size of each file.
+    /// Returns the trust with which to read and audit the bundle in `directory`, if that is of the task
+    /// `name_or_id`. It has the bundle's specs.
+    pub fn read_trust(
+        directory: &Path,
+        trust: &Trust,
+        name_or_id: &str,
+    ) -> Result<Trust, ClientError> {
+        select_task(
+            trust,
+            name_or_id,
+            &read_versions_file(&directory.join(TASK_FILE))?,
+        )
+    }
+
+    /// Reads the bundle in `directory`. `task` comes from [`Self::read_trust`], and bounds the size of each file.
     pub fn read(directory: &Path, task: &Task) -> Result<Self, ClientError> {
         let read_optional =
             |name: &str, max_bytes| match read_file(&directory.join(name), max_bytes) {
@@ -119,6 +138,7 @@ impl Bundle {
             let (expected, actual) = (claimed.version as u32, version);
             return Err(BundleError::WrongVersion { expected, actual }.into());
         }
+        let task = find_round_spec(task, &claimed)?;
         let sum_path = directory.join(SUM_FILE);
         let sum = sum_path
             .exists()
@@ -187,13 +207,16 @@ impl Bundle {
     }
 
     /// Writes the bundle to `directory`, in place of an older one. After a crash or an error, the
-    /// older or the new bundle is there.
+    /// older or the new bundle is there. `task` is that of the client's latest trust.
     pub fn write(&self, directory: &Path, task: &Task) -> Result<(), ClientError> {
         // A path such as `missing/../other` resolves only once its parents exist.
         fs::create_dir_all(get_parent_directory(directory))
             .map_err(|cause| FileError::new("write", directory, cause))?;
         Self::check_destination(directory)?;
         let claimed = decode_outcome(&self.files.outcome)?;
+        let versions = (!task.versions().is_empty())
+            .then(|| TaskVersions(task.versions().to_vec()).to_bytes());
+        let task = find_round_spec(task, &claimed)?;
         let (sum, opening, result) = match (self.files.sum.as_deref(), claimed.version) {
             (None, _) => (None, None, None),
             (Some(result), Version::V3) => {
@@ -214,6 +237,7 @@ impl Bundle {
             + "\n";
         let files = [
             (MANIFEST_FILE, Some(manifest.as_bytes())),
+            (TASK_FILE, versions.as_deref()),
             (EPOCHS_FILE, self.files.epochs.as_deref()),
             (OUTCOME_FILE, Some(&self.files.outcome[..])),
             (
@@ -235,6 +259,18 @@ impl Bundle {
 /// The outcome is unverified. [`Bundle::audit`] verifies the same bytes.
 fn decode_outcome(bytes: &[u8]) -> Result<Outcome, VerificationError> {
     Ok(Certificate::<Outcome>::from_bytes(bytes)?.statement)
+}
+
+fn find_round_spec<'a>(task: &'a Task, claimed: &Outcome) -> Result<&'a Task, VerificationError> {
+    match claimed.version {
+        Version::V3 if claimed.descriptor.task_id() != task.id() => {
+            Err(CertificateError::WrongTask.into())
+        }
+        Version::V3 => {
+            (task.for_descriptor(&claimed.descriptor)).ok_or(VerificationError::UnknownSpec)
+        }
+        Version::V1 | Version::V2 => Ok(task.list_specs().pop().unwrap_or(task)),
+    }
 }
 
 /// A version 3 `result` that has no values is left for [`Bundle::audit`] to reject.

@@ -7,13 +7,13 @@ use onesum_protocol::catalogue::{
 use onesum_protocol::{FIRST_TASK_NAME, Signed, SigningKey, TaskId, TaskRequest, check_task_name};
 
 use crate::reply::parse_json;
-use crate::{Client, ClientError, RequestError, TaskOptions, TaskOptionsError, check_status};
+use crate::{
+    Client, ClientError, MAX_CATALOGUE_BYTES, RequestError, TaskOptions, TaskOptionsError,
+    check_status,
+};
 
 /// Each further attempt follows the creation of another task.
 const MAX_ATTEMPT_COUNT: usize = 64;
-
-/// An entry has under 1 kB for each spec.
-const MAX_CATALOGUE_BYTES: usize = 16 << 20;
 
 impl Client {
     /// Lists every task that the deployment has had. The list is unsigned.

@@ -61,7 +61,7 @@ impl Client {
         digest: ModelDigest,
     ) -> Result<ModelFile, ClientError> {
         let path = &build_model_file_path(round, digest);
-        let max_bytes = compute_max_model_size(&self.get_latest_trust().task);
+        let max_bytes = compute_max_model_size(self.get_latest_trust().task.for_round(round));
         let verify =
             move |bytes| (ModelFile::from_bytes(bytes).ok()).filter(|file| file.digest() == digest);
         let download = |urls: Aggregators| async move {

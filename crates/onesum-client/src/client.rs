@@ -1,11 +1,14 @@
 //! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs`, `check.rs` and `trainer.rs` hold its operations.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use onesum_protocol::api::EPOCHS_PATH;
-use onesum_protocol::{Receipt, Trust, VerifiedOutcome, Witness};
+use onesum_protocol::{Digest, Receipt, Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
+use onesum_tensors::Schema;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use url::Url;
 
@@ -13,7 +16,7 @@ use crate::network::{DownloadCounter, KnownProgress, LatestTrust};
 use crate::witness::merge_epochs;
 use crate::{
     Aggregators, CacheFallback, ClientError, ClientOptions, DeviceStore, HttpTransport, SampleKey,
-    TaskView, Transport, draw_outage_pause, keep_receipt, record_progress,
+    TaskView, Transport, draw_outage_pause, get_task_name, keep_receipt, record_progress,
 };
 
 /// A client of one task, for any number of devices. It needs a tokio runtime, and a trust file with a
@@ -24,7 +27,11 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     pub(crate) trust: Arc<Trust>,
+    /// That of the client which [`Self::for_task`] started from, or else `trust`.
+    pub(crate) file_trust: Arc<Trust>,
     pub(crate) latest_trust: LatestTrust,
+    is_found_by_name: bool,
+    pub(crate) schemas: Arc<Mutex<HashMap<Digest, Arc<Schema>>>>,
     pub(crate) aggregators: Aggregators,
     caches: Option<Aggregators>,
     /// Whether the last operation at the caches needed the aggregators, and those answered.
@@ -90,6 +97,9 @@ impl Client {
                 .transpose()?,
             have_caches_failed: Arc::default(),
             latest_trust: LatestTrust::new(Arc::clone(&trust), transports.into()),
+            file_trust: Arc::clone(&trust),
+            is_found_by_name: false,
+            schemas: Arc::default(),
             trust,
             device: None,
             sample_key: SampleKey::generate(),
@@ -117,6 +127,24 @@ impl Client {
         }
     }
 
+    /// Returns a client of the task of `trust`, which is of this client's deployment. With `is_found_by_name`, it fails
+    /// for a device that has seen a later task with that name.
+    pub fn with_task_trust(
+        &self,
+        trust: Trust,
+        is_found_by_name: bool,
+    ) -> Result<Self, ClientError> {
+        let (base_path, trust) = (trust.build_base_path()?, Arc::new(trust));
+        Ok(Self {
+            aggregators: self.aggregators.with_base_path(&base_path),
+            caches: (self.caches.as_ref()).map(|caches| caches.with_base_path(&base_path)),
+            latest_trust: self.latest_trust.for_task(Arc::clone(&trust)),
+            trust,
+            is_found_by_name,
+            ..self.clone()
+        })
+    }
+
     /// Returns a client that adds the size of each reply to `counter`.
     pub(crate) fn with_counter(&self, counter: &DownloadCounter) -> Self {
         Self {
@@ -126,7 +154,7 @@ impl Client {
         }
     }
 
-    /// The trust file that the client was created with.
+    /// The trust that the client was created with. A reshape changes only [`Self::get_latest_trust`].
     pub fn trust(&self) -> &Trust {
         &self.trust
     }
@@ -256,6 +284,11 @@ impl Client {
             }
             (None, _) => TaskView::default(),
         };
+        if view.is_name_reused && self.is_found_by_name {
+            return Err(ClientError::TaskNameReused(
+                get_task_name(&self.trust.task).into(),
+            ));
+        }
         let mut witness = view.witness;
         if self.latest_trust.advance_to(&view.latest_chain).is_err()
             || witness.epochs != view.latest_chain

@@ -57,6 +57,8 @@ pub enum ClientError {
         "this device has seen a later task with the name `{0}`, so the task that the client found has ended; look the name up again, or name the ended task by its id"
     )]
     TaskNameReused(String),
+    #[error("it is of the task `{actual}`, but the expected task is `{expected}`")]
+    OtherTask { expected: String, actual: String },
     #[error(transparent)]
     MigrationRequired(#[from] MigrationRequired),
     #[error("{0}")]
@@ -242,7 +244,7 @@ pub enum RequestError {
     Announcement(#[from] AnnouncementError),
     #[error("{0}; the update may be saved, so ask again with the task's current trust file")]
     Receipt(#[from] ReceiptError),
-    #[error("the reply is for another task or epoch than the trust file's")]
+    #[error("the reply is for another task or epoch than the client's")]
     UnknownTask,
     #[error("the receipt is for another round or device")]
     MisaddressedReceipt,
@@ -264,6 +266,8 @@ pub enum RequestError {
     UnprovenGap(RoundNumber),
     #[error("the aggregator names policy version {0}, which the known chain lacks")]
     UnknownPolicy(u64),
+    #[error("the aggregator names version {0} of the task's spec, which its catalogue lacks")]
+    UnknownSpecVersion(u32),
 }
 
 /// Why an aggregator says that a round or its files do not exist. A later variant excuses less, and so
@@ -329,6 +333,16 @@ impl RequestError {
             | Self::UnknownPolicy(_) => true,
             _ => self.code() == Some(ErrorCode::UntrustedReceiptKey),
         }
+    }
+
+    /// Whether the reply may be valid under a reshape that the client does not know yet.
+    pub fn suggests_new_spec(&self) -> bool {
+        matches!(
+            self,
+            Self::Announcement(AnnouncementError::UnknownSpec)
+                | Self::Verification(VerificationError::UnknownSpec)
+                | Self::UnknownSpecVersion(_)
+        )
     }
 
     /// Whether the reply says that a round's certificate or files do not exist. That is unsigned, and

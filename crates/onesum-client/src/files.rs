@@ -9,6 +9,7 @@ use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use onesum_protocol::catalogue::{TaskVersion, TaskVersions};
 use onesum_protocol::{Document, FraudProof, ModelDigest, Receipt, SigningKey, Trust};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::retry_on_intr;
@@ -219,4 +220,13 @@ fn decode_text<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a str, FileError> {
         FileError::from_contents(path, format!("it is not UTF-8 text ({error})"))
     })?;
     Ok(text.trim_start_matches('\u{feff}'))
+}
+
+/// Reads a file with [`TaskVersions`]. A missing file stands for the trust file's task without a reshape.
+pub fn read_versions_file(path: &Path) -> Result<Vec<TaskVersion>, FileError> {
+    match read_file(path, MAX_SMALL_FILE_BYTES) {
+        Err(error) if error.cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => (TaskVersions::from_bytes(&bytes?).map(|versions| versions.0))
+            .map_err(|error| FileError::from_contents(path, error)),
+    }
 }

@@ -37,6 +37,7 @@ mod result;
 mod retry;
 mod sample;
 mod schedule;
+mod specs;
 mod task_options;
 mod ticket;
 mod update;
@@ -59,7 +60,7 @@ pub use error::{AbsenceClaim, ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, FileLock, MAX_FRAUD_PROOF_BYTES, hash_model_file, lock_file, read_file,
     read_fraud_proof_file, read_key_file, read_receipt_file, read_standard_input, read_text_file,
-    read_trust_file, write_file_atomically,
+    read_trust_file, read_versions_file, write_file_atomically,
 };
 pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
@@ -76,6 +77,10 @@ pub use retry::{
 };
 pub use sample::{CheckReport, RowCheck, SAMPLED_ROW_COUNT, SampleKey};
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
+pub use specs::{
+    MAX_CATALOGUE_BYTES, find_pinned_schema, find_spec, get_task_name, select_task,
+    verify_entry_reply, verify_schema_reply,
+};
 pub use task_options::{TaskOptions, TaskOptionsError, convert_selection_rate};
 pub use ticket::{
     PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
@@ -98,6 +103,8 @@ mod confirmation;
 mod fetch;
 #[cfg(feature = "network")]
 mod follower;
+#[cfg(feature = "network")]
+mod named_task;
 #[cfg(feature = "network")]
 mod network;
 #[cfg(feature = "network")]

@@ -106,6 +106,9 @@ impl Schedule {
         if !task.descends_from(reply.task_digest) {
             return Err(RequestError::UnknownTask);
         }
+        if reply.spec_version > task.spec_version() {
+            return Err(RequestError::UnknownSpecVersion(reply.spec_version));
+        }
         if !(1..=DESCRIPTOR_LOOKAHEAD).contains(&(reply.rounds.len() as u64)) {
             return Err(RequestError::InvalidJson(format!(
                 "it lists {} rounds instead of 1 to {DESCRIPTOR_LOOKAHEAD}",

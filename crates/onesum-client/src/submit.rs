@@ -17,7 +17,7 @@ use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update};
 use crate::{
     BoundRound, BudgetError, Client, ClientError, DeviceStore, History, MAX_SETTLEMENT_TIME,
-    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status,
+    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status, find_spec,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -93,20 +93,37 @@ impl Client {
         if !(self.get_latest_trust().task).accepts_credential(store.device().credential()) {
             client.fetch_epochs().await?;
         }
-        let (trust, reader, model) = (self.get_latest_trust(), Arc::clone(&store), options.model);
-        let (update, checked, mut history) = run_blocking(move || {
-            let checked = check_update(&trust.task, reader.device(), &update, model)?;
-            Ok::<_, ClientError>((update, checked, reader.load_history()?))
-        })
-        .await?;
         // The mutex only makes the update shareable with the preparing thread.
-        let (update, is_clipped) = (Arc::new(Mutex::new(update)), checked.is_clipped);
+        let update = Arc::new(Mutex::new(update));
+        let check_specs = || {
+            let (trust, store, update, model) = (
+                self.get_latest_trust(),
+                Arc::clone(&store),
+                Arc::clone(&update),
+                options.model,
+            );
+            run_blocking(move || {
+                find_spec(&trust.task, |spec| {
+                    check_update(spec, store.device(), &*update.lock(), model)
+                })
+            })
+        };
+        let checked = match check_specs().await {
+            Err(ClientError::Update(_) | ClientError::ForeignSchema)
+                if self.refresh_specs().await =>
+            {
+                check_specs().await
+            }
+            result => result,
+        }?;
+        let (mut history, mut is_clipped) = (load_history(&store).await?, checked.is_clipped);
         let mut repreparation_count = 0;
         let receipt = loop {
             let (writer, update) = (Arc::clone(&store), Arc::clone(&update));
             match (client.prepare_checked(writer, update, checked, &history, options)).await {
                 Ok(Preparation::Saved(receipt)) => break receipt,
                 Ok(Preparation::Prepared(upload)) => {
+                    is_clipped = upload.is_clipped;
                     match client.send_upload(&upload, true).await {
                         Err(error)
                             if error.code() == Some(ErrorCode::StaleRoundKeys)

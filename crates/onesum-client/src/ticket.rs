@@ -354,6 +354,10 @@ pub(crate) fn prepare_checked_upload(
         .as_round()
         .clone()
         .with_model(checked.model_digest);
+    let checked = match checked.spec_digest == round.task().spec_digest() {
+        true => checked,
+        false => check_update(round.task(), store.device(), update, checked.model_digest)?,
+    };
     let zcdp = (update.noise())
         .map(|noise| compute_round_zcdp(round.task(), noise))
         .transpose()?;

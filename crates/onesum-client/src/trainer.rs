@@ -12,22 +12,20 @@ use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
 impl Client {
     /// Like [`Self::assign_model`], and first stores `model` durably for the devices to download. It refuses a
-    /// tensor whose shape contradicts [`Trust::schema`](onesum_protocol::Trust::schema).
+    /// tensor whose shape contradicts the round's schema.
     pub async fn publish_model(
         &self,
         round: RoundNumber,
         model: &ModelFile,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        let (file, max_size) = (
-            model.as_bytes(),
-            compute_max_model_size(&self.get_latest_trust().task),
-        );
+        let trust = self.fetch_round_trust(round).await?;
+        let (file, max_size) = (model.as_bytes(), compute_max_model_size(&trust.task));
         if file.len() > max_size {
             let size = file.len();
             return Err(ClientError::ModelTooLarge { size, max_size });
         }
-        check_model_file(&self.trust, &file[..])?;
+        check_model_file(&trust, &file[..])?;
         (self.assign_unless_in_gap(round, model.digest(), Some(file), trainer_key)).await
     }
 

@@ -12,6 +12,8 @@ pub(crate) struct CheckedUpdate {
     pub(crate) model_digest: ModelDigest,
     pub(crate) is_clipped: bool,
     pub(crate) has_noise: bool,
+    /// The spec that the update has passed.
+    pub(crate) spec_digest: Digest,
 }
 
 /// The hashes that tie an update to one round. Each is zero if it is unknown, or its input is zero.
@@ -129,6 +131,7 @@ pub(crate) fn check_update(
             values_hash,
         },
         has_noise: update.noise().is_some(),
+        spec_digest: task.spec_digest(),
         model_digest: bound,
         is_clipped: is_clipped | update.is_clipped(),
     })

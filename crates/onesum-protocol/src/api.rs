@@ -197,6 +197,9 @@ pub struct CurrentRound {
 pub struct CheckInReply {
     /// The task at its latest epoch.
     pub task_digest: Digest,
+    /// The version of the task's latest spec that a round has.
+    #[serde(default)]
+    pub spec_version: u32,
     /// Whether each round needs a model.
     pub has_models: bool,
     /// The usual length of a round.

@@ -120,6 +120,15 @@ impl TaskVersion {
     }
 }
 
+/// A task's [`TaskEntry::versions`], as a bundle, a trainer's archive or a phone stores them.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct TaskVersions(pub Vec<TaskVersion>);
+
+impl crate::Document for TaskVersions {
+    const NAME: &'static str = "list of task versions";
+    const MAGIC: [u8; 4] = *b"1STV";
+}
+
 /// A delegate's request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -76,6 +76,11 @@ pub(crate) fn read_bytes(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
     }
 }
 
+/// Like [`read_bytes`], for a `String`.
+pub(crate) fn read_string(reader: &mut impl io::Read) -> io::Result<String> {
+    String::from_utf8(read_bytes(reader)?).map_err(io::Error::other)
+}
+
 fn decode_payload<T: Document>(payload: &[u8]) -> Result<T, DecodeError> {
     decode_as(T::NAME, payload)
 }

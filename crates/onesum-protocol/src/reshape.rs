@@ -108,6 +108,37 @@ impl Task {
         Some(variant?.find_epoch(descriptor.round))
     }
 
+    /// Lists this task with each of its specs, latest first.
+    pub fn list_specs(&self) -> Vec<&Self> {
+        let mut specs = Vec::from_iter(self.list_variants().rev().map(|(_, task)| task));
+        specs.dedup_by_key(|task| task.spec_digest());
+        specs
+    }
+
+    /// The version of the spec that [`Self::parameters`] come from.
+    pub fn spec_version(&self) -> u32 {
+        self.spec().map_or(1, |spec| spec.version)
+    }
+
+    /// Returns the shortest list from which [`Trust::for_versions`] derives this task with this spec.
+    pub(crate) fn describe_spec(&self) -> Vec<TaskVersion> {
+        let later = (self.spec().filter(|spec| spec.version > 1).cloned()).map(|spec| {
+            match self.definition() {
+                Some(first) => TaskDefinition {
+                    spec,
+                    ..first.clone()
+                },
+                None => TaskDefinition::for_first_task(self.deployment_id(), spec),
+            }
+        });
+        (self.definition().cloned().into_iter().chain(later))
+            .map(|definition| TaskVersion {
+                first_round: RoundNumber::FIRST,
+                definition,
+            })
+            .collect()
+    }
+
     /// Returns the one of the last two versions with the larger uploads. Only those can have a round
     /// without an outcome.
     pub fn select_larger_version(&self) -> &Self {

@@ -11,6 +11,7 @@ use onesum_crypto::{
     verify_fraud_proof, verify_result,
 };
 
+use crate::catalogue::TaskVersion;
 use crate::codec::HEADER_SIZE;
 use crate::{
     Certificate, Digest, Document, EpochChain, Outcome, Release, RoundNumber, SumBinding, Task,
@@ -144,6 +145,7 @@ impl VerifiedOutcome {
             ResultError::RunNorm => VerificationError::RunNorm,
             ResultError::Fraud { proof, .. } => VerificationError::Fraud(Box::new(FraudProof {
                 epochs: self.round().task().to_chain(),
+                versions: self.round().task().describe_spec(),
                 certificate: self.certificate().clone(),
                 evidence: proof,
             })),
@@ -199,6 +201,8 @@ impl RowIndex {
 pub struct FraudProof {
     /// The chain under which the outcome verifies.
     pub epochs: EpochChain,
+    /// The task and the round's spec, unless they are the trust file's.
+    pub versions: Vec<TaskVersion>,
     /// The outcome.
     pub certificate: Certificate<Outcome>,
     /// The result's index, the row's index as a `u32`, and the row.
@@ -209,6 +213,7 @@ pub struct FraudProof {
 impl Document for FraudProof {
     const NAME: &'static str = "proof of fraud";
     const MAGIC: [u8; 4] = *b"1SFP";
+    const VERSION: u8 = 2;
 }
 
 /// What a [`FraudProof`] shows.
@@ -225,8 +230,10 @@ pub struct ProvenFraud {
 impl FraudProof {
     /// Verifies the outcome, and that it certifies the wrong row. The proof's chain serves only if `trust`
     /// lacks the outcome's link, so a removed roster cannot accuse the service before a device that knows
-    /// of its removal.
+    /// of its removal. `trust` must be of the outcome's task: see [`Trust::for_versions`].
     pub fn verify(&self, trust: &Trust) -> Result<ProvenFraud, VerificationError> {
+        let own = trust.for_versions(&self.versions).ok();
+        let trust = (own.as_ref().filter(|own| own.task.id() == trust.task.id())).unwrap_or(trust);
         let trust = match self.certificate.verify(&trust.task) {
             Err(error) if error.suggests_new_chain() => trust.advance_to(&self.epochs)?,
             _ => trust.clone(),
@@ -235,7 +242,7 @@ impl FraudProof {
         let verified = VerifiedOutcome::new(self.certificate.clone(), &trust.task, round)?;
         let certified = verified.outcome().to_certified_result()?;
         let (row_index, fraud) =
-            verify_fraud_proof(trust.task.layout(), &certified, &self.evidence)
+            verify_fraud_proof(verified.round().task().layout(), &certified, &self.evidence)
                 .ok_or(VerificationError::NoFraud)?;
         Ok(ProvenFraud {
             round,

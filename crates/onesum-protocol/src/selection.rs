@@ -18,6 +18,7 @@ const ARM_CONTEXT: &str = "onesum v3 experiment arm";
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Arm {
     /// It has the syntax of a task's name.
+    #[borsh(deserialize_with = "crate::codec::read_string")]
     pub experiment: String,
     /// The first of a million equal buckets that belongs to the arm.
     pub start_ppm: u32,

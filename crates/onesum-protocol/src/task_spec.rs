@@ -32,6 +32,7 @@ pub fn check_task_name(name: &str) -> Result<(), TaskError> {
 #[allow(missing_docs, reason = "the fields are those of `TaskParameters`")]
 pub struct TaskSpec {
     /// Lowercase ASCII letters, digits, `-`, `_` and `.`. It never changes.
+    #[borsh(deserialize_with = "crate::codec::read_string")]
     pub name: String,
     /// 1 at the task's creation, and one more after each reshape.
     pub version: u32,
@@ -224,6 +225,7 @@ pub struct Delegate {
     /// The key.
     pub key: PublicKey,
     /// It may change only the tasks whose names start with this.
+    #[borsh(deserialize_with = "crate::codec::read_string")]
     pub name_prefix: String,
     /// The most such tasks that may exist after it creates one.
     pub max_task_count: u32,

@@ -5,7 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use onesum_client::{FileError, read_file, read_text_file, write_file_atomically};
-use onesum_protocol::{Document, EpochChain, ModelDigest, RoundNumber, Trust};
+use onesum_protocol::catalogue::TaskVersions;
+use onesum_protocol::{Document, EpochChain, ModelDigest, RoundNumber, Task, Trust};
 use onesum_tensors::{ModelFile, Schema};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ pub(crate) const MANIFEST_FILE: &str = "lineage.json";
 pub(crate) const SCHEMA_FILE: &str = "schema.json";
 pub(crate) const TRUST_FILE: &str = "trust.toml";
 pub(crate) const CHAIN_FILE: &str = "epochs.bin";
+pub(crate) const TASK_FILE: &str = "task.bin";
 pub(crate) const INITIAL_MODEL_FILE: &str = "initial.safetensors";
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint.bin";
 pub(crate) const ROUNDS_DIRECTORY: &str = "rounds";
@@ -122,6 +124,20 @@ impl Archive {
 
     pub(crate) fn read_initial_model(&self) -> Result<ModelFile, LineageError> {
         Ok(ModelFile::from_bytes(self.read_bytes(INITIAL_MODEL_FILE)?)?)
+    }
+
+    /// Returns the trust of the archive's task, which is of the deployment of `trust`.
+    pub(crate) fn read_task(&self, trust: &Trust) -> Result<Trust, LineageError> {
+        let versions = onesum_client::read_versions_file(&self.resolve(TASK_FILE))?;
+        trust.for_versions(&versions).map_err(LineageError::Chain)
+    }
+
+    /// Stores the specs of `task`, if it has any besides the trust file's.
+    pub(crate) fn write_task(&self, task: &Task) -> Result<(), FileError> {
+        match task.versions() {
+            [] => Ok(()),
+            versions => self.write_bytes(TASK_FILE, &TaskVersions(versions.to_vec()).to_bytes()),
+        }
     }
 
     /// Returns `trust` at the archive's chain.

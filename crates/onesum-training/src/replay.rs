@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_client::{Gap, find_previous_round, verify_outcome};
+use onesum_client::{Gap, find_previous_round, find_spec, verify_outcome};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome};
 use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
@@ -45,7 +45,7 @@ impl Replay {
         trust: Option<&Trust>,
     ) -> Result<Self, LineageError> {
         if let Some(trust) = trust {
-            schema.check_encoding(&trust.task)?;
+            find_spec(&trust.task, |spec| schema.check_encoding(spec))?;
         }
         let model = archive.read_initial_model()?;
         Ok(Self {
@@ -218,6 +218,7 @@ impl Replay {
             }
             (Event::Sum { .. }, Some(task)) => {
                 let outcome = self.load_linked_outcome(task, round)?;
+                self.schema.check_encoding(outcome.round().task())?;
                 let model_digest = outcome.outcome().model_digest;
                 if !self.has_model(model_digest) {
                     return Err(LineageError::ForeignModel {

@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::Path;
 
-use onesum_client::{FileError, Gap, lock_file};
+use onesum_client::{FileError, Gap, find_spec, lock_file};
 use onesum_protocol::{
     Document, EpochError, ModelDigest, RoundNumber, Trust, UrlKey, VerifiedOutcome,
 };
@@ -14,7 +14,7 @@ use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
 use crate::archive::{
     Archive, CHAIN_FILE, CHECKPOINT_FILE, Event, INITIAL_MODEL_FILE, MANIFEST_FILE, Manifest,
-    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TRUST_FILE, build_outcome_name, build_sum_name,
+    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TASK_FILE, TRUST_FILE, build_outcome_name, build_sum_name,
 };
 use crate::replay::Replay;
 use crate::weights::Weights;
@@ -37,7 +37,7 @@ impl Training {
     ) -> Result<Self, LineageError> {
         schema.check_decoding()?;
         if let Some(trust) = trust {
-            schema.check_encoding(&trust.task)?;
+            find_spec(&trust.task, |spec| schema.check_encoding(spec))?;
         }
         let archive = Archive(
             std::path::absolute(directory)
@@ -54,10 +54,8 @@ impl Training {
         let manifest = archive.read_manifest()?;
         let is_same_task = match trust {
             Some(trust) if !manifest.is_simulated => {
-                onesum_client::read_trust_file(archive.resolve(TRUST_FILE))?
-                    .task
-                    .id()
-                    == trust.task.id()
+                let stored = onesum_client::read_trust_file(archive.resolve(TRUST_FILE))?;
+                archive.read_task(&stored)?.task.id() == trust.task.id()
             }
             _ => manifest.is_simulated == trust.is_none(),
         };
@@ -187,6 +185,7 @@ impl Training {
         }
         if let Some(trust) = trust {
             self.record_chain(trust)?;
+            self.record_specs(trust)?;
         }
         for (name, contents) in files {
             self.replay.archive.write_bytes(name, contents)?;
@@ -202,6 +201,24 @@ impl Training {
         self.replay.archive.write_manifest(&self.manifest)?;
         (self.replay.archive).write_bytes(CHECKPOINT_FILE, &self.replay.encode_checkpoint())?;
         Ok(mean)
+    }
+
+    /// The list only grows, so that every recorded round keeps its spec.
+    fn record_specs(&mut self, offered: &Trust) -> Result<(), LineageError> {
+        let known = self.replay.trust.as_ref().ok_or(LineageError::Simulated)?;
+        let stored = onesum_client::read_versions_file(&self.replay.archive.resolve(TASK_FILE))?;
+        let versions = offered.task.versions();
+        if versions.len() > stored.len()
+            && stored
+                .iter()
+                .zip(versions)
+                .all(|(old, new)| old.definition == new.definition)
+        {
+            let trust = known.for_versions(versions).map_err(LineageError::Chain)?;
+            self.replay.archive.write_task(&trust.task)?;
+            self.replay.trust = Some(trust);
+        }
+        Ok(())
     }
 
     fn record_chain(&mut self, offered: &Trust) -> Result<(), LineageError> {
@@ -253,6 +270,7 @@ fn create_archive(
             ..trust.clone()
         };
         archive.write_bytes(TRUST_FILE, offline.to_toml().as_bytes())?;
+        archive.write_task(&trust.task)?;
         archive.write_bytes(CHAIN_FILE, &trust.task.to_chain().to_bytes())?;
     }
     Ok(archive.write_manifest(&Manifest::new(trust.is_none()))?)

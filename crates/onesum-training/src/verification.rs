@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use onesum_client::read_trust_file;
+use onesum_client::{get_task_name, read_trust_file};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Trust};
 use onesum_tensors::RawTensor;
 use serde::Serialize;
@@ -17,6 +17,8 @@ use crate::{LineageError, Optimizer};
 pub struct VerifyOptions<'a> {
     /// The task's trust file. The default is the archive's copy, so compare [`ModelReport::task_id`] then.
     pub trust: Option<&'a Trust>,
+    /// The name or the id that the archive's task must have.
+    pub task: Option<&'a str>,
     /// Whether a round that the trainer has recorded as skipped is reported instead of refused.
     pub accepts_skipped_rounds: bool,
 }
@@ -27,6 +29,8 @@ pub struct VerifyOptions<'a> {
 pub struct ModelReport {
     /// The task whose replicas certified the sums.
     pub task_id: Digest,
+    /// Its name.
+    pub task_name: String,
     /// The model that the lineage starts from. Nothing shows where it came from.
     pub initial_model_digest: ModelDigest,
     /// The digest of the model with the lineage's settings.
@@ -69,9 +73,17 @@ pub fn verify_model(
         Some(trust) => trust.clone(),
         None => read_trust_file(archive.resolve(TRUST_FILE))?,
     };
+    let trust = archive.read_task(&trust)?;
+    let task_name = get_task_name(&trust.task).to_owned();
+    if (options.task)
+        .is_some_and(|expected| expected != task_name && expected != trust.task.id().to_string())
+    {
+        return Err(LineageError::OtherTask(directory.into()));
+    }
     let mut replay = Replay::new(archive, schema, Some(&trust))?;
     let mut report = ModelReport {
         task_id: trust.task.id().0,
+        task_name,
         initial_model_digest: replay.model.digest(),
         model_digest: replay.model.digest(),
         sum_count: 0,

@@ -24,6 +24,13 @@ fun interface HttpStack {
     fun send(request: HttpRequest): HttpReply
 }
 
+/** Finds the latest task with [name], and returns this device in it. Close the result after use. */
+@Throws(OnesumException::class, InterruptedException::class)
+fun Participant.awaitTask(stack: HttpStack, name: String): Participant {
+    runTransfer(stack, findTask(name))
+    return openTask(name)
+}
+
 /** Blocks until a round is open. Close the result after use. */
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.awaitRound(stack: HttpStack): OpenRound = (runTransfer(stack, findRound()) as Step.RoundFound).round

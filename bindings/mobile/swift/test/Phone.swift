@@ -21,7 +21,7 @@ enum Phone {
         if try participant.getDeviceId() == nil {
             // Standard input and output stand in for the app's enrolment service.
             printLine("enrol \(try participant.getPublicKey())")
-            try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
+            _ = try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
         }
         if CommandLine.arguments[3] == "check" {
             let transfers = BackgroundTransfers(participant: participant, identifier: "onesum") { _, outcome in

@@ -14,6 +14,7 @@ const FILE: &[u8] = b"a model";
 
 pub fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
     let reply = CheckInReply {
+        spec_version: 1,
         needs_confirmation: false,
         task_digest: app.fixture.trust.task.digest(),
         has_models: true,

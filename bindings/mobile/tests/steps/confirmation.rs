@@ -20,6 +20,7 @@ const NONCE: Digest = Digest([7; 32]);
 fn serve_request(app: &App, request: &HttpRequest, is_reverted: bool) -> HttpReply {
     if request.url.ends_with("/check-in") {
         let reply = CheckInReply {
+            spec_version: 1,
             needs_confirmation: true,
             ..serde_json::from_slice(&build_schedule(app, None)).unwrap()
         };

@@ -25,7 +25,9 @@ fn tensors_come_back_as_their_mean() {
     tensors
         .add_tensor(TENSOR_NAME.into(), DataType::Float32, shape, elements)
         .unwrap();
-    let update = participant.quantize_tensors(&tensors, 50, None).unwrap();
+    let update = participant
+        .quantize_tensors(&tensors, 50, None, None)
+        .unwrap();
     let submission =
         app.save_upload(participant.prepare_update(&app.find_round(ROUND), &update, None));
     let tensors = [onesum_tensors::Tensor::new(

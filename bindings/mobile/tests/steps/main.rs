@@ -11,6 +11,7 @@ mod privacy;
 mod setup;
 #[path = "../support/mod.rs"]
 mod support;
+mod tasks;
 mod upload;
 
 use std::fs;

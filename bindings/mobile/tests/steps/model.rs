@@ -23,7 +23,7 @@ fn tensors_join_only_a_round_with_their_model() {
     let model = Some(hasher.compute_digest(b"lr=1".into()));
     let update = app
         .launch()
-        .quantize_tensors(&tensors, 1, model.clone())
+        .quantize_tensors(&tensors, 1, model.clone(), None)
         .unwrap();
     let [expected, other] = [b"lr=1", b"lr=0"].map(|settings| {
         let tensors = &[Tensor::new(TENSOR_NAME, [ELEMENT_COUNT], &tensor[..])];

@@ -45,7 +45,7 @@ fn prepare_tensor(
         shape,
         bytemuck::cast_slice(&elements),
     )?;
-    let update = participant.quantize_tensors(&tensors, weight, None)?;
+    let update = participant.quantize_tensors(&tensors, weight, None, None)?;
     participant.prepare_update(&app.find_round(round), &update, Some(token))
 }
 

@@ -73,8 +73,10 @@ fn only_the_authoritys_credential_for_this_key_is_installed() {
     let install = |credential: Credential| app.launch().install_credential(credential.to_bytes());
     let (authority, other_key) = (&app.fixture.enrolment_key, SigningKey::generate());
 
+    let request = expect_request(install(Credential::issue(&other_key, public_key)));
+    let chain = app.fixture.trust.task.to_chain().to_bytes();
     assert_error!(
-        install(Credential::issue(&other_key, public_key)),
+        app.reply(&request, crate::support::build_reply(200, chain)),
         InvalidCredential,
         "authority"
     );
@@ -93,19 +95,17 @@ fn only_the_authoritys_credential_for_this_key_is_installed() {
 }
 
 #[test]
-fn credential_of_a_rotated_enrolment_key_is_installed_once_the_device_has_found_a_round() {
+fn credential_of_a_rotated_enrolment_key_is_installed_once_the_device_has_the_chain() {
     let mut app = App::create_unenrolled();
     app.fixture =
         (app.fixture).change_roster(None, |next| next.enrolment_key = SigningKey::generate());
     let public_key = app.launch().get_public_key().unwrap().parse().unwrap();
     let credential = Credential::issue(&app.fixture.enrolment_key, public_key).to_bytes();
-    assert_error!(
-        app.launch().install_credential(credential.clone()),
-        InvalidCredential,
-        "authority"
-    );
-    app.find_round(ROUND);
-    app.launch().install_credential(credential).unwrap();
+    let request = expect_request(app.launch().install_credential(credential));
+    assert_eq!(app.launch().get_device_id(), Ok(None));
+    let chain = app.fixture.trust.task.to_chain().to_bytes();
+    app.reply(&request, crate::support::build_reply(200, chain))
+        .unwrap();
     app.prepare(ROUND, &generate_update(1)).unwrap();
 }
 
@@ -158,7 +158,7 @@ fn update_of_another_schema_is_refused_and_stays_usable() {
     let (tensors, elements) = (TensorSet::new(), generate_tensor(ELEMENT_COUNT, 1));
     let (shape, bytes) = (vec![ELEMENT_COUNT as u32], bytemuck::cast_slice(&elements));
     (tensors.add_tensor(TENSOR_NAME.into(), DataType::Float32, shape, bytes)).unwrap();
-    let update = (other_app.launch().quantize_tensors(&tensors, 5, None)).unwrap();
+    let update = (other_app.launch().quantize_tensors(&tensors, 5, None, None)).unwrap();
     let prepare_in =
         |app: &App| (app.launch()).prepare_update(&app.find_round(ROUND), &update, None);
     assert_error!(prepare_in(&app), InvalidConfig, "another schema_digest");
@@ -229,7 +229,7 @@ fn same_tensors_cannot_join_a_second_round() {
             shape,
             &buffer[byte_offset..],
         )?;
-        let update = app.launch().quantize_tensors(&tensors, 5, None)?;
+        let update = app.launch().quantize_tensors(&tensors, 5, None, None)?;
         app.launch()
             .prepare_update(&app.find_round(round), &update, None)
     };
@@ -248,7 +248,7 @@ fn invalid_tensor_is_named() {
             vec![length],
             &vec![0; byte_count],
         )?;
-        app.launch().quantize_tensors(&tensors, 1, None)
+        app.launch().quantize_tensors(&tensors, 1, None, None)
     };
     assert_error!(
         quantize(DataType::Float32, 99, 395),

@@ -70,6 +70,7 @@ pub fn build_config(directory: &Path, trust: &Trust, schema: &Schema) -> Partici
         max_failure_count: 12,
         download_urls: Vec::new(),
         thread_count: 2,
+        enrolment_urls: Vec::new(),
     }
 }
 

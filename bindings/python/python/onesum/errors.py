@@ -93,7 +93,7 @@ class RoundInGapError(RoundClosedError):
 
 
 class NotSelectedError(RefusedError):
-    """The device is not in the round's cohort. The update is still unused."""
+    """The device is not in the round's cohort, or joined a round too recently. The update is unused."""
 
 
 class WrongModelError(RefusedError):
@@ -110,6 +110,14 @@ class ModelConflictError(RefusedError):
 
 class ModelPendingError(RefusedError):
     """The trainer has not yet assigned the round's model. Retry later with the same update."""
+
+
+class UnknownTaskError(RefusedError):
+    """No task has the name or the id."""
+
+
+class TaskRetiredError(RefusedError):
+    """The task takes no more uploads. Its results remain, and a later task may have its name."""
 
 
 class OutcomePendingError(RefusedError):

@@ -20,6 +20,7 @@ from onesum._native import (
 from onesum.errors import (
     ModelConflictError,
     RoundClosedError,
+    SchemaMismatchError,
     UnavailableError,
     WaitTimeoutError,
 )
@@ -62,8 +63,10 @@ class Trainer:
         if isinstance(client, Simulation):
             client._check_schema(schema.digest)
         else:
+            client._check_schema(schema)
             trust = client.trust
         self._client, self._lead_round_count = client, lead_round_count
+        self._schema_digest = schema.digest
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
 
     @property
@@ -85,7 +88,8 @@ class Trainer:
     def iterate_steps(self, sum_count: int | None = None) -> Iterator[TrainingStep]:
         """Yields each round once it is recorded, until the model has `sum_count` sums.
 
-        It waits through an outage of any length, and logs each failure.
+        It waits through an outage of any length, and logs each failure. At the first round to which
+        a reshape has given another schema, it raises `SchemaMismatchError`.
         """
         while sum_count is None or self.sum_count < sum_count:
             round_count = self._lead_round_count
@@ -104,6 +108,13 @@ class Trainer:
                 _LOGGER.warning(message, step.round_number, step.skip_reason)
             yield step
 
+    def _has_own_schema(self, round_number: int) -> bool:
+        client = self._client
+        return (
+            isinstance(client, Simulation)
+            or client._get_schema_digest(round_number) == self._schema_digest
+        )
+
     def _record_round(self, round_count: int) -> TrainingStep:
         """Gives the model to each of the next `round_count` rounds that has none, and awaits the first."""
         client, number = self._client, self._lineage.next_round_number
@@ -112,9 +123,18 @@ class Trainer:
         schedule = client.fetch_schedule()
         if number is None:
             number = max(schedule.open_round_number, max(schedule.model_digests, default=0) + 1)
+            # A reshape takes effect up to eight rounds ahead. Another trainer has the rounds before.
+            coming_numbers = range(number, number + _MAX_LEAD_ROUND_COUNT)
+            number = next(filter(self._has_own_schema, coming_numbers), number)
             self._lineage.record_start(number)
+        if not self._has_own_schema(number):
+            raise SchemaMismatchError(
+                f"round {number} has another schema; continue with a Trainer that has "
+                f"client.fetch_schema({number}), a new state_directory, and an initial_model "
+                "that is built from this trainer's model"
+            )
         for coming_number in range(max(number, schedule.open_round_number), number + round_count):
-            if coming_number not in schedule.model_digests:
+            if coming_number not in schedule.model_digests and self._has_own_schema(coming_number):
                 # The schedule may be out of date. The round's outcome names its model.
                 with suppress(ModelConflictError, RoundClosedError):
                     client.publish_model(coming_number, self.model)

@@ -2,8 +2,8 @@
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Digest, Document, EpochChain, MAX_TASK_COUNT, Outcome, Receipt, ReceiptStatement, RoundNumber,
-    Task, Witness,
+    Digest, Document, EpochChain, EpochError, MAX_TASK_COUNT, Outcome, Receipt, ReceiptStatement,
+    RoundNumber, Task, Witness,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -203,6 +203,14 @@ impl Witnesses {
         let old_witness = self.get_witness(task);
         let mut witness = old_witness.clone();
         update(&mut witness)?;
+        // A task that names a link of a fork cannot take the latest chain, so only this check refuses that fork.
+        if witness != old_witness
+            && let Err(error) =
+                (self.get_task_view(task).latest_chain).check_successor(&witness.epochs)
+            && !matches!(error, EpochError::Outdated { .. })
+        {
+            return Err(RollbackError::Epoch(error));
+        }
         let mut ended_epochs =
             (self.find_entry(task)).map_or_else(Vec::new, |entry| entry.ended_epochs.clone());
         let locate = |outcome: &Outcome| {

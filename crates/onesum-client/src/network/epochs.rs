@@ -1,12 +1,13 @@
 //! Reconciles the client with an aggregator that is ahead of it or behind it.
 //!
-//! One that is ahead is asked for its epoch chain. One that is behind gets the witness.
+//! One that is ahead is asked for its epoch chain or the task's specs. One that is behind gets the witness.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::Method;
 use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, WITNESS_PATH};
+use onesum_protocol::catalogue::build_entry_path;
 use onesum_protocol::{Document, EpochChain, Trust, Witness};
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
@@ -15,7 +16,10 @@ use super::failover::Failover;
 use super::{Aggregators, Transport};
 use crate::epochs::advance_trust;
 use crate::reply::check_status;
-use crate::{ClientError, DeviceStore, RequestError, RollbackError, load_receipt_header};
+use crate::{
+    ClientError, DeviceStore, MAX_CATALOGUE_BYTES, RequestError, RollbackError,
+    load_receipt_header, verify_entry_reply,
+};
 
 /// The trust file at the latest verified epoch. Clones share it.
 #[derive(Clone)]
@@ -33,6 +37,11 @@ impl LatestTrust {
         };
         latest.apply_policy(&trust);
         latest
+    }
+
+    /// Returns an independent value for another task of the same client.
+    pub(crate) fn for_task(&self, trust: Arc<Trust>) -> Self {
+        Self::new(trust, Arc::clone(&self.transports))
     }
 
     pub(crate) fn get_trust(&self) -> Arc<Trust> {
@@ -57,6 +66,13 @@ impl LatestTrust {
         }
     }
 
+    /// Applies the reply to a request for the task's own catalogue entry.
+    pub(crate) fn apply_entry_reply(&self, status: u16, body: &[u8]) -> Result<(), RequestError> {
+        let mut trust = self.trust.lock();
+        *trust = verify_entry_reply(&trust, &trust.task.id().to_string(), status, body)?.into();
+        Ok(())
+    }
+
     /// Applies the reply to `GET BASE/epochs`.
     pub(crate) fn apply_reply(&self, status: u16, body: &[u8]) -> Result<(), RequestError> {
         self.advance_to(&EpochChain::from_bytes(check_status(status, body)?)?)
@@ -72,7 +88,7 @@ pub(crate) struct KnownProgress {
 }
 
 impl Aggregators {
-    /// Runs `parse` on a reply from `url_index`, and again if that aggregator has a later epoch.
+    /// Runs `parse` on a reply from `url_index`, and again if that aggregator has a later epoch or spec.
     pub(super) async fn reconcile_reply<T>(
         &self,
         failover: &mut Failover<'_>,
@@ -95,6 +111,17 @@ impl Aggregators {
             );
             let reply = request.await?;
             match (known.trust.apply_reply(reply.status, &reply.body)).and_then(|()| parse()) {
+                Ok(value) => return Ok(value),
+                Err(cause) => error = cause,
+            }
+        }
+        if error.suggests_new_spec() {
+            let path = build_entry_path(&known.trust.get_trust().task.id().to_string());
+            let urls = self.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
+            let reply =
+                (urls.get(url_index, &path, &[], failover.policy.get_reply_timeout())).await?;
+            match (known.trust.apply_entry_reply(reply.status, &reply.body)).and_then(|()| parse())
+            {
                 Ok(value) => return Ok(value),
                 Err(cause) => error = cause,
             }

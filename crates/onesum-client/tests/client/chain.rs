@@ -19,7 +19,7 @@ use crate::mock::{Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION, get_published_ro
 use crate::witness::{create_device_file, expect_rollback, submit_value};
 
 /// Replaces replica 0 after the outcome of `last_round`.
-fn replace_replica(mock: &Mock, last_round: u64) -> Arc<Mock> {
+pub fn replace_replica(mock: &Mock, last_round: u64) -> Arc<Mock> {
     let edit = |next: &mut Fixture| {
         (next.voting_keys[0], next.platform_keys[0]) =
             (SigningKey::generate(), SigningKey::generate());

@@ -25,6 +25,7 @@ mod schedule;
 mod sockets;
 mod steps;
 mod submit;
+mod tasks;
 mod transport;
 mod upload;
 mod version_1;

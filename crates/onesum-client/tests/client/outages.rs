@@ -28,6 +28,7 @@ async fn run_outage(mock: &Mock, pattern: &'static str, fault: Fault, duration: 
 
 fn serve_schedule(mock: &Mock) {
     let reply = CheckInReply {
+        spec_version: 1,
         needs_confirmation: false,
         task_digest: mock.fixture.trust.task.digest(),
         has_models: false,

@@ -30,6 +30,14 @@ pub fn build_schema(noise_multiplier: f64) -> Schema {
     Schema::from_json(&text).unwrap()
 }
 
+pub fn encode_value(schema: &Schema, store: &dyn DeviceStore, value: f64) -> EncodedUpdate {
+    let (tensors, key) = (
+        [Tensor::new("w", [8], vec![value; 8])],
+        store.device().signing_key(),
+    );
+    schema.encode(&tensors, 1, key, Model::None).unwrap()
+}
+
 pub fn build_fixture(schema: &Schema, min_member_count: u32) -> Fixture {
     Fixture::with_parameters(|parameters| {
         parameters.dimension = schema.dimension() as u32;
@@ -54,11 +62,7 @@ impl Phone {
     }
 
     fn encode_update(&self, value: f64) -> EncodedUpdate {
-        let (tensors, key) = (
-            [Tensor::new("w", [8], vec![value; 8])],
-            self.file.device().signing_key(),
-        );
-        self.schema.encode(&tensors, 1, key, Model::None).unwrap()
+        encode_value(&self.schema, &self.file, value)
     }
 
     /// Returns whether the upload has the zero update instead.

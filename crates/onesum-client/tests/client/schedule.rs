@@ -59,6 +59,7 @@ impl Service {
         };
         let last_model_round = find_open_round(time.saturating_sub(Duration::from_secs(5)));
         CheckInReply {
+            spec_version: 1,
             needs_confirmation: false,
             task_digest: self.fixture.trust.task.digest(),
             has_models: true,

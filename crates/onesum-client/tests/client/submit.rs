@@ -324,10 +324,10 @@ async fn invalid_input_sends_and_records_nothing() {
         scenario.submit(UPDATE).await,
         Err(ClientError::ForeignCredential)
     ));
-    // Only the chain can show whether a rotation has added the issuer.
+    // Only the chain can show whether a rotation has added the issuer, and only the catalogue a reshape.
     assert_eq!(
-        ["", "epochs"].map(|path| scenario.mock.count_requests(path)),
-        [1, 1]
+        ["", "epochs", "GET /catalogue/"].map(|path| scenario.mock.count_requests(path)),
+        [7, 1, 6]
     );
 }
 

@@ -210,7 +210,7 @@ impl Fixture {
 pub(super) fn find_link(task: &Task, round: RoundNumber) -> (Digest, ReplicaSet) {
     let mut links = task.links().iter().map(|signed| &signed.link);
     links
-        .rfind(|link| link.boundaries[0].first_round <= round)
+        .rfind(|link| (link.find_boundary(task.id())).is_none_or(|own| own.first_round <= round))
         .map_or((Digest::default(), task.replica_set()), |link| {
             (link.digest(), link.proposal.roster.replica_set())
         })

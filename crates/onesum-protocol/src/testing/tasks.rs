@@ -1,7 +1,11 @@
 //! A delegate without limits, and the tasks that it creates.
 
 use super::{Fixture, derive_key};
-use crate::{Delegate, RoundSettings, Signed, SignedPolicy, TaskDefinition, TaskRequest, TaskSpec};
+use crate::catalogue::TaskVersion;
+use crate::{
+    Delegate, FIRST_TASK_NAME, RoundNumber, RoundSettings, Signed, SignedPolicy, TaskDefinition,
+    TaskRequest, TaskSpec,
+};
 
 impl Fixture {
     /// The settings of a created task, whose rounds end only when a test closes them.
@@ -36,6 +40,58 @@ impl Fixture {
             spec,
             round_settings: Self::ROUND_SETTINGS,
         })
+    }
+
+    /// Returns version 1 of a task that is created under the last link, with this one's parameters after `edit`.
+    pub fn define_task(
+        &self,
+        created_task_count: u64,
+        name: &str,
+        edit: impl FnOnce(&mut TaskSpec),
+    ) -> TaskVersion {
+        let mut spec = TaskSpec::from_parameters(name, self.trust.task.parameters());
+        edit(&mut spec);
+        TaskVersion {
+            first_round: RoundNumber::FIRST,
+            definition: TaskDefinition {
+                first_spec_digest: spec.compute_digest().expect("the test's spec is valid"),
+                created_task_count,
+                link_digest: (self.trust.task.link_digest()).expect("the task has a genesis"),
+                spec,
+            },
+        }
+    }
+
+    /// Returns this deployment's keys with the trust of the task that has `versions`.
+    #[must_use]
+    pub fn for_versions(&self, versions: &[TaskVersion]) -> Self {
+        self.with_trust((self.trust.for_versions(versions)).expect("the chain has the task's link"))
+    }
+
+    /// Returns this task with another version from `first_round` on, which `edit` makes from the latest.
+    #[must_use]
+    pub fn reshape_task(&self, first_round: u64, edit: impl FnOnce(&mut TaskSpec)) -> Self {
+        let task = &self.trust.task;
+        let original = TaskSpec::from_parameters(FIRST_TASK_NAME, task.parameters());
+        let latest = task
+            .versions()
+            .last()
+            .map(|latest| latest.definition.clone());
+        let mut definition = latest
+            .unwrap_or_else(|| TaskDefinition::for_first_task(task.deployment_id(), original));
+        definition.spec.version += 1;
+        edit(&mut definition.spec);
+        let first_round = RoundNumber(first_round);
+        self.for_versions(
+            &[
+                task.versions(),
+                &[TaskVersion {
+                    first_round,
+                    definition,
+                }],
+            ]
+            .concat(),
+        )
     }
 
     /// Returns this deployment's keys with the trust of a created task.

@@ -58,6 +58,7 @@ pub enum Step {
     Policy,
     ChainGenesis,
     ChainTask,
+    TaskVersions,
     EpochCount,
     EpochLink,
     EpochSignature,

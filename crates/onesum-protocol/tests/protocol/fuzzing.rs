@@ -88,6 +88,8 @@ fn chain_documents_decode_strictly() {
     let recovered = FIXTURE.grow(None).recover(None, 1);
     fuzz_document(&recovered.trust.task.to_chain());
     fuzz_document(&crate::rows::prove_fraud(&FIXTURE));
+    let version = FIXTURE.define_task(1, "de", |spec| spec.arm = "trial:0-0.5".parse().ok());
+    fuzz_document(&onesum_protocol::catalogue::TaskVersions(vec![version]));
     fuzz_document(&Witness {
         epochs: ROUND.task().to_chain(),
         outcome: Some(FIXTURE.certify(ABORTED.outcome)),

@@ -22,6 +22,7 @@ mod rows;
 mod scenario;
 mod selection;
 mod stored;
+mod task_vectors;
 mod trust;
 mod uploads;
 mod vectors;

@@ -49,8 +49,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (round, display) = (arguments.round, ProgressDisplay::start());
-    let client = arguments.client.build_client(&display)?;
     let receipt = (arguments.receipt.as_ref().map(read_receipt_file)).transpose()?;
+    let client = (arguments.client).build_receipt_client(&display, receipt.as_ref())?;
     let (client, key_path) = match &arguments.device {
         Some(path) => (client.with_device(Arc::new(DeviceFile::open(path)?)), None),
         None => {

@@ -4,14 +4,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use onesum_client::{
-    Client, ClientError, ClientOptions, Gap, OutcomeFollower, Wait, read_trust_file,
+    Client, ClientError, ClientOptions, Gap, OutcomeFollower, Wait, read_trust_file, select_task,
 };
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DeviceId, RoundNumber, VerifiedOutcome};
+use onesum_protocol::{
+    DeviceId, FIRST_TASK_NAME, Receipt, RoundNumber, Task, Trust, VerifiedOutcome,
+};
 use url::Url;
 
 use crate::progress::ProgressDisplay;
+use crate::runtime;
 
 /// Converts `--uplink-kbps`.
 pub const BYTES_PER_KBIT: u64 = 125;
@@ -19,9 +23,11 @@ pub const BYTES_PER_KBIT: u64 = 125;
 /// Where the service is, and what to trust.
 #[derive(clap::Args)]
 pub struct ClientArguments {
-    /// The task's trust file
+    /// The deployment's trust file
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
+    #[command(flatten)]
+    task: TaskArgument,
     #[command(flatten)]
     urls: UrlArguments,
     /// The base URL of a cache for check-ins, models and results; repeat it for failover
@@ -30,8 +36,42 @@ pub struct ClientArguments {
 }
 
 impl ClientArguments {
-    /// Reads the trust file and creates a client that reports to `display`.
+    /// Reads the trust file, finds the task, and creates a client that reports to `display`.
     pub fn build_client(&self, display: &ProgressDisplay) -> anyhow::Result<Client> {
+        self.build_receipt_client(display, None)
+    }
+
+    /// Like [`Self::build_client`]. Of several tasks that have had the name, it takes that of `receipt`.
+    pub fn build_receipt_client(
+        &self,
+        display: &ProgressDisplay,
+        receipt: Option<&Receipt>,
+    ) -> anyhow::Result<Client> {
+        let (first, name) = (self.connect(display)?, &self.task.name);
+        if name == FIRST_TASK_NAME {
+            return Ok(first);
+        }
+        // A connection cannot outlive its runtime, so the lookup has its own client.
+        let finder = self.connect(display)?;
+        let (trust, is_found_by_name) = runtime::block_on_current_thread(async {
+            let latest = finder.for_task(name).await?.get_latest_trust();
+            let is_found_by_name = latest.task.id().to_string() != *name;
+            if let Some(id) = receipt.map(|receipt| receipt.statement.task_digest)
+                && id != latest.task.id().0
+            {
+                let earlier = finder
+                    .for_task(&id.to_string())
+                    .await
+                    .context("cannot find the receipt's task")?;
+                let trust = select_task(first.trust(), name, earlier.trust().task.versions());
+                return Ok((trust.context("cannot use the receipt")?, false));
+            }
+            Ok((Trust::clone(&latest), is_found_by_name))
+        })?;
+        Ok(first.with_task_trust(trust, is_found_by_name)?)
+    }
+
+    fn connect(&self, display: &ProgressDisplay) -> anyhow::Result<Client> {
         let display = display.clone();
         let options = ClientOptions {
             progress: Some(Arc::new(move |progress| display.show_progress(progress))),
@@ -43,6 +83,35 @@ impl ClientArguments {
             self.urls.urls.clone(),
             options,
         )?)
+    }
+}
+
+/// Which of the deployment's tasks.
+#[derive(clap::Args)]
+pub struct TaskArgument {
+    /// The task's name, or its id
+    #[arg(long = "task", value_name = "NAME", default_value = FIRST_TASK_NAME)]
+    pub name: String,
+}
+
+/// Calls `operation` with the spec of `round`, or else of the open round. If it fails and the task turns out
+/// to be reshaped, it is called again.
+pub async fn apply_round_spec<T>(
+    client: &Client,
+    round: Option<RoundNumber>,
+    operation: impl AsyncFn(&Task) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let apply_known_spec = async || {
+        let task = &client.get_latest_trust().task;
+        match round {
+            _ if task.list_specs().len() == 1 => operation(task).await,
+            Some(round) => operation(task.for_round(round)).await,
+            None => operation(client.fetch_open_round().await?.round.task()).await,
+        }
+    };
+    match apply_known_spec().await {
+        Err(_) if client.refresh_specs().await => apply_known_spec().await,
+        result => result,
     }
 }
 
@@ -101,7 +170,13 @@ impl RoundRange {
             return Ok(None);
         }
         match follower.fetch_next_outcome(wait).await {
-            Err(error) if self.to.is_none() && error.code() == Some(ErrorCode::OutcomePending) => {
+            Err(error)
+                if self.to.is_none()
+                    && matches!(
+                        error.code(),
+                        Some(ErrorCode::OutcomePending | ErrorCode::TaskRetired)
+                    ) =>
+            {
                 Ok(None)
             }
             Ok(outcome) => Ok(Some(Ok(outcome))),

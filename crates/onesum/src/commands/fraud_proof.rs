@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use onesum_client::{ClientError, read_fraud_proof_file, write_file_atomically};
+use onesum_client::{ClientError, read_fraud_proof_file, select_task, write_file_atomically};
 use onesum_protocol::{Document, Hashable, Trust};
 use serde_json::json;
 
@@ -48,9 +48,16 @@ impl FraudArguments {
 }
 
 /// Verifies the proof at `path`, and prints what it shows.
-pub fn confirm_proof(path: &Path, trust: &Trust, as_json: bool) -> anyhow::Result<()> {
+pub fn confirm_proof(
+    path: &Path,
+    trust: &Trust,
+    task_name: &str,
+    as_json: bool,
+) -> anyhow::Result<()> {
     let proof =
         read_fraud_proof_file(path).context("expected a bundle's directory or a fraud proof")?;
+    let trust = &select_task(trust, task_name, &proof.versions)
+        .context("cannot verify the proof with this --task")?;
     let proven =
         (proof.verify(trust)).with_context(|| format!("{} proves no fraud", path.display()))?;
     match as_json {

@@ -39,15 +39,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
     let trainer_key = read_key_file(&arguments.trainer_key)?;
-    let max_size = compute_max_model_size(&client.trust().task);
-    let settings = (arguments.settings.as_ref())
-        .map(|path| read_text_file(path, max_size))
-        .transpose()?;
-    let model = ModelFile::import(read_file(&arguments.model, max_size)?, settings.as_deref())
-        .with_context(|| format!("cannot publish {}", arguments.model.display()))?;
-    let model_digest = model.digest();
-
     runtime::block_on_current_thread(async {
+        client.refresh_specs().await;
+        let max_size =
+            compute_max_model_size(client.get_latest_trust().task.select_larger_version());
+        let settings = (arguments.settings.as_ref())
+            .map(|path| read_text_file(path, max_size))
+            .transpose()?;
+        let model = ModelFile::import(read_file(&arguments.model, max_size)?, settings.as_deref())
+            .with_context(|| format!("cannot publish {}", arguments.model.display()))?;
+        let model_digest = model.digest();
         let mut rounds = arguments.rounds;
         if rounds.is_empty() {
             rounds.push(client.fetch_schedule().await?.find_round_without_model());

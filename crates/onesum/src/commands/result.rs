@@ -10,7 +10,7 @@ use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerificationError};
 
 use super::EXIT_ROUND_ABORTED;
-use super::client_arguments::{ClientArguments, parse_round};
+use super::client_arguments::{ClientArguments, apply_round_spec, parse_round};
 use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
 use super::tensor_arguments::DecodeArguments;
@@ -51,24 +51,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         round, ref output, ..
     } = arguments;
     let display = ProgressDisplay::start();
-    let mut client = arguments.client.build_client(&display)?;
+    let receipt = (arguments.receipt.as_ref().map(read_receipt_file)).transpose()?;
+    let mut client = (arguments.client).build_receipt_client(&display, receipt.as_ref())?;
     if let Some(path) = &arguments.device {
         client = client.with_device(Arc::new(DeviceFile::open(path)?));
     }
-    let receipt = arguments
-        .receipt
-        .as_ref()
-        .map(read_receipt_file)
-        .transpose()?;
     Bundle::check_destination(output)?;
-    let mean_writer = arguments.decoding.build_writer(&client.trust().task)?;
 
     let wait = if arguments.wait {
         Wait::UntilFinal
     } else {
         Wait::NonBlocking
     };
-    let bundle = runtime::block_on_current_thread(async {
+    let download = runtime::block_on_current_thread(async {
+        let build_writer = async |spec: &_| arguments.decoding.build_writer(spec);
+        let mean_writer = apply_round_spec(&client, Some(round), build_writer).await?;
         if let Some(receipt) = &receipt {
             client.check_receipt(round, receipt).await?;
         }
@@ -80,12 +77,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             result => {
                 let (outcome, has_waited) = result?;
                 let download = || client.download_bundle(&outcome);
-                Ok(Ok(client.retry_if_waiting(has_waited, download).await?))
+                let bundle = client.retry_if_waiting(has_waited, download).await?;
+                let schema = match mean_writer.needs_schema() {
+                    true => client.fetch_schema(outcome.round().task()).await?,
+                    false => None,
+                };
+                Ok(Ok((bundle, mean_writer, schema)))
             }
         }
     })?;
-    let bundle = match bundle {
-        Ok(bundle) => bundle,
+    let (bundle, mean_writer, schema) = match download {
+        Ok(download) => download,
         Err(gap) => {
             display.finish();
             print_gap(&gap, arguments.json)?;
@@ -102,7 +104,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     display.finish();
 
     let result = result.map_err(|error| arguments.fraud.save_proof(error))?;
-    let summary = ResultSummary::from_result(&result).with_mean(mean_writer.write_mean(&result)?);
+    let summary = ResultSummary::from_result(&result)
+        .with_mean(mean_writer.write_mean(&result, schema.as_deref())?);
     summary.print(arguments.json)?;
     Ok(summary.exit_code())
 }

@@ -5,7 +5,9 @@ use std::process::ExitCode;
 
 use onesum_client::{CheckReport, Gap, RoundResult};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{AbortReason, Digest, Hashable, ModelDigest, RoundNumber, VerifiedOutcome};
+use onesum_protocol::{
+    AbortReason, Digest, Hashable, ModelDigest, RoundNumber, TaskId, VerifiedOutcome,
+};
 use serde::Serialize;
 use serde_json::json;
 
@@ -16,6 +18,9 @@ use crate::output::print_line;
 /// What was verified about one round.
 #[derive(Serialize)]
 pub struct ResultSummary {
+    /// Only a created task has it, since a later task can take its name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    task_id: Option<TaskId>,
     round: RoundNumber,
     outcome: &'static str,
     member_count: u32,
@@ -74,9 +79,10 @@ impl ResultSummary {
 
     /// Summarizes a certificate.
     pub fn from_outcome(outcome: &VerifiedOutcome) -> Self {
-        let outcome = outcome.outcome();
+        let (task, outcome) = (outcome.round().task(), outcome.outcome());
         let abort_reason = outcome.verdict.abort_reason();
         Self {
+            task_id: task.definition().map(|_| task.id()),
             round: outcome.round(),
             outcome: abort_reason.map_or("published", |_| "aborted"),
             member_count: outcome.members.count,
@@ -144,6 +150,9 @@ impl fmt::Display for ResultSummary {
         }
         if let Some(digest) = self.model_digest {
             write!(formatter, "; model {digest}")?;
+        }
+        if let Some(task_id) = self.task_id {
+            write!(formatter, "; task {task_id}")?;
         }
         if let Some(mean) = &self.mean {
             write!(formatter, "; total weight {}", mean.total_weight)?;

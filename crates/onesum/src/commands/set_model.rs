@@ -37,12 +37,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.client.build_client(&display)?;
     let trainer_key = read_key_file(&arguments.trainer_key)?;
     let (round, model_digest) = (arguments.round, hash_model_file(&arguments.model)?);
-    // A pipe cannot be read twice.
-    if arguments.model.is_file() {
-        check_model_file(client.trust(), File::open(&arguments.model)?)?;
-    }
-    let assignment = client.assign_model(round, model_digest, &trainer_key);
-    runtime::block_on_current_thread(async { Ok(assignment.await?) })?;
+    runtime::block_on_current_thread(async {
+        // A pipe cannot be read twice.
+        if arguments.model.is_file() {
+            check_model_file(
+                &client.fetch_round_trust(round).await?,
+                File::open(&arguments.model)?,
+            )?;
+        }
+        Ok(client
+            .assign_model(round, model_digest, &trainer_key)
+            .await?)
+    })?;
     display.finish();
 
     if arguments.json {

@@ -15,7 +15,7 @@ use onesum_protocol::api::compute_max_model_size;
 use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber, Task};
 use serde_json::json;
 
-use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, parse_round};
+use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, apply_round_spec, parse_round};
 use super::tensor_arguments::EncodeArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
@@ -26,7 +26,7 @@ const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An .npy file of integers with the task's dimension, flattened in C order; with --schema, a safetensors file
+    /// An .npy file of integers with the task's dimension, flattened in C order; or a safetensors file
     update: PathBuf,
     #[command(flatten)]
     client: ClientArguments,
@@ -47,6 +47,9 @@ pub struct Arguments {
     /// Let a device file that was copied or restored spend its privacy budget again; pass it once, never on every run
     #[arg(long)]
     renew_privacy_budget: bool,
+    /// From now on, keep the device's rounds in each task at least this many rounds apart
+    #[arg(long, value_name = "ROUNDS")]
+    min_separation: Option<u32>,
     /// Join only this round, waiting for it to open if necessary
     #[arg(long, value_parser = parse_round)]
     round: Option<RoundNumber>,
@@ -67,6 +70,11 @@ pub struct Arguments {
     json: bool,
 }
 
+enum UpdateFile {
+    Tensors(Box<onesum_tensors::EncodedUpdate>),
+    Integers(Vec<i32>),
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
@@ -78,11 +86,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.renew_privacy_budget {
         device.renew_privacy_budget()?;
     }
+    if let Some(round_count) = arguments.min_separation {
+        device.set_min_separation(round_count)?;
+    }
     let path = &arguments.receipt;
     check_receipt_path(path)
         .with_context(|| format!("cannot write the receipt to {}", path.display()))?;
     let model = arguments.model.as_ref().map(hash_model_file).transpose()?;
-    let task = &client.trust().task;
     let core_count = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let thread_count = (arguments.threads).unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT));
     let submit_with_model = |model| {
@@ -95,15 +105,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             thread_count,
         };
         let (device, device_key) = (device.clone(), device.device().signing_key());
-        let encoded =
-            (arguments.encoding).encode_file(&arguments.update, task, device_key, model)?;
-        let invalid_reason = (encoded.as_ref())
-            .and_then(|update| update.invalid_reason.as_ref().map(ToString::to_string));
+        let read_update = async |spec: &Task| {
+            let path = &arguments.update;
+            Ok(
+                match (arguments.encoding)
+                    .encode_file(&client, path, spec, device_key, model)
+                    .await?
+                {
+                    Some(update) => UpdateFile::Tensors(update.into()),
+                    None => UpdateFile::Integers(npy::read_update(path, spec)?),
+                },
+            )
+        };
         runtime::block_on_current_thread(async {
-            let result = match encoded {
-                Some(update) => client.submit_with_report(device, update, &options).await,
-                None => {
-                    let update = npy::read_update(&arguments.update, task)?;
+            let mut invalid_reason = None;
+            let result = match apply_round_spec(&client, arguments.round, read_update).await? {
+                UpdateFile::Tensors(update) => {
+                    invalid_reason = update.invalid_reason.as_ref().map(ToString::to_string);
+                    client.submit_with_report(device, *update, &options).await
+                }
+                UpdateFile::Integers(update) => {
                     client.submit_with_report(device, update, &options).await
                 }
             };
@@ -111,6 +132,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         })
     };
     let (mut result, mut invalid_reason) = submit_with_model(model.unwrap_or(ModelDigest::NONE))?;
+    // The submission has found a reshape, and has not used the update.
+    if matches!(result, Err(ClientError::ForeignSchema))
+        && client.get_latest_trust().task.versions() != client.trust().task.versions()
+    {
+        (result, invalid_reason) = submit_with_model(model.unwrap_or(ModelDigest::NONE))?;
+    }
     // Neither error has used the update.
     if let Err(
         ClientError::WrongModel {
@@ -122,7 +149,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         },
     ) = result
         && let Some(path) = &arguments.model
-        && hash_published_form(path, task) == Some(expected)
+        && hash_published_form(path, &client.get_latest_trust().task) == Some(expected)
     {
         (result, invalid_reason) = submit_with_model(expected)?;
     }

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use onesum_client::{RoundResult, read_file, read_text_file, write_file_atomically};
+use onesum_client::{
+    Client, RoundResult, find_spec, read_file, read_text_file, write_file_atomically,
+};
 use onesum_crypto::MAX_DIMENSION;
 use onesum_protocol::{ModelDigest, SigningKey, Task};
 use onesum_tensors::{
@@ -21,39 +24,55 @@ const MAX_TENSOR_FILE_BYTES: usize = MAX_DIMENSION * size_of::<f64>() + MAX_SCHE
 
 #[derive(clap::Args)]
 pub struct EncodeArguments {
-    /// The task's schema; UPDATE is then a safetensors file, which is clipped, rounded and given the schema's noise
+    /// The schema with which a safetensors UPDATE is clipped, rounded and given noise [default: the round's]
     #[arg(long, value_name = "FILE")]
     schema: Option<PathBuf>,
-    /// The update's weight in the mean, such as its example count
-    #[arg(long, default_value_t = 1, requires = "schema")]
-    weight: u64,
+    /// The update's weight in the mean, such as its example count [default: 1]
+    #[arg(long, value_name = "WEIGHT")]
+    weight: Option<u64>,
     /// The value of one of the schema's metrics; repeat it for each
-    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metric, requires = "schema")]
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metric)]
     metric: Vec<(String, f64)>,
 }
 
 impl EncodeArguments {
-    /// Encodes the safetensors file at `path`. Returns `None` without a schema.
-    pub fn encode_file(
+    /// Encodes the safetensors file at `path`. Returns `None` for an array of integers.
+    pub async fn encode_file(
         &self,
+        client: &Client,
         path: &Path,
         task: &Task,
         device_key: &SigningKey,
         model_digest: ModelDigest,
     ) -> anyhow::Result<Option<EncodedUpdate>> {
-        let Some(schema_path) = &self.schema else {
-            ensure!(
-                path.extension().is_none_or(|name| name != "safetensors"),
-                "{} has named tensors; add --schema with the task's schema",
-                path.display()
-            );
-            return Ok(None);
+        let has_tensors = path.extension().is_some_and(|name| name == "safetensors");
+        let schema = match &self.schema {
+            Some(schema_path) => {
+                let schema = read_schema(schema_path)?;
+                (schema.check_task(task)).with_context(|| describe_unusable(schema_path))?;
+                Arc::new(schema)
+            }
+            None if has_tensors => {
+                let schema = client.fetch_schema(task).await?.with_context(|| {
+                    format!(
+                        "{} has named tensors; add --schema with the task's schema",
+                        path.display()
+                    )
+                })?;
+                schema.check_task(task)?;
+                schema
+            }
+            None => {
+                ensure!(
+                    self.weight.is_none() && self.metric.is_empty(),
+                    "--weight and --metric need a .safetensors file, or --schema"
+                );
+                return Ok(None);
+            }
         };
-        let schema = read_schema(schema_path)?;
-        (schema.check_task(task)).with_context(|| describe_unusable(schema_path))?;
         let (metrics, model) = (collect_metrics(&self.metric)?, Model::Digest(model_digest));
         let max_weight = schema.parameters().max_weight;
-        let weight = match u32::try_from(self.weight) {
+        let weight = match u32::try_from(self.weight.unwrap_or(1)) {
             Ok(weight) => weight,
             // With noise, no weight is too large.
             Err(_) if schema.parameters().noise_multiplier > 0.0 => max_weight,
@@ -70,11 +89,11 @@ impl EncodeArguments {
 
 #[derive(clap::Args)]
 pub struct DecodeArguments {
-    /// The task's schema, with which to decode the sum
+    /// The task's schema, with which to decode the sum [default: the round's]
     #[arg(long, value_name = "FILE", requires = "mean")]
     schema: Option<PathBuf>,
     /// Where to write the members' weighted mean, as a safetensors file
-    #[arg(long, value_name = "FILE", requires = "schema")]
+    #[arg(long, value_name = "FILE")]
     mean: Option<PathBuf>,
     /// Decode with a version 1 schema, although one device can then rescale or void the mean
     #[arg(long, requires = "mean")]
@@ -89,7 +108,10 @@ pub struct MeanSummary {
 }
 
 /// Writes a result's mean, if the arguments ask for it.
-pub struct MeanWriter(Option<(Schema, PathBuf)>);
+pub struct MeanWriter<'a> {
+    arguments: &'a DecodeArguments,
+    schema: Option<Schema>,
+}
 
 impl DecodeArguments {
     /// Whether the arguments ask for a mean.
@@ -99,14 +121,22 @@ impl DecodeArguments {
 
     /// Fails before anything is downloaded, if the schema is not that of `task`, or if the mean would
     /// replace another kind of file.
-    pub fn build_writer(&self, task: &Task) -> anyhow::Result<MeanWriter> {
-        let (Some(schema_path), Some(mean_path)) = (&self.schema, &self.mean) else {
-            return Ok(MeanWriter(None));
+    pub fn build_writer(&self, task: &Task) -> anyhow::Result<MeanWriter<'_>> {
+        let mut writer = MeanWriter {
+            arguments: self,
+            schema: None,
         };
-        let schema =
-            read_schema(schema_path)?.accept_unbounded_weight(self.accept_unbounded_weight);
-        (schema.check_encoding(task)).with_context(|| describe_unusable(schema_path))?;
-        (schema.check_decoding()).with_context(|| describe_unusable(schema_path))?;
+        let Some(mean_path) = &self.mean else {
+            return Ok(writer);
+        };
+        if let Some(schema_path) = &self.schema {
+            let schema =
+                read_schema(schema_path)?.accept_unbounded_weight(self.accept_unbounded_weight);
+            find_spec(task, |spec| schema.check_encoding(spec))
+                .with_context(|| describe_unusable(schema_path))?;
+            (schema.check_decoding()).with_context(|| describe_unusable(schema_path))?;
+            writer.schema = Some(schema);
+        }
         let is_replaceable = mean_path.metadata().ok().is_none_or(|metadata| {
             metadata.is_file()
                 && (metadata.len() == 0 || with_tensor_file(mean_path, |_| Ok(())).is_ok())
@@ -116,16 +146,31 @@ impl DecodeArguments {
             "--mean {} exists and is not a safetensors file; choose another path",
             mean_path.display()
         );
-        Ok(MeanWriter(Some((schema, mean_path.clone()))))
+        Ok(writer)
     }
 }
 
-impl MeanWriter {
+impl MeanWriter<'_> {
+    /// Whether [`Self::write_mean`] needs the round's own schema.
+    pub fn needs_schema(&self) -> bool {
+        self.arguments.has_output() && self.schema.is_none()
+    }
+
     /// An aborted round has no mean, and leaves the file as it is.
-    pub fn write_mean(&self, result: &RoundResult) -> anyhow::Result<Option<MeanSummary>> {
-        let (Some((schema, path)), Some(sum)) = (&self.0, &result.sum) else {
+    pub fn write_mean(
+        &self,
+        result: &RoundResult,
+        round_schema: Option<&Schema>,
+    ) -> anyhow::Result<Option<MeanSummary>> {
+        let (Some(path), Some(sum)) = (&self.arguments.mean, &result.sum) else {
             return Ok(None);
         };
+        let schema = (self.schema.as_ref().or(round_schema))
+            .context("--mean needs --schema with the round's schema")?;
+        let schema = schema
+            .clone()
+            .accept_unbounded_weight(self.arguments.accept_unbounded_weight);
+        schema.check_encoding(result.outcome.round().task())?;
         let mean = schema.decode_round(sum.values(), result.outcome.outcome().members.count)?;
         write_file_atomically(path, &format_safetensors(&mean.tensors)?)?;
         Ok(Some(MeanSummary {

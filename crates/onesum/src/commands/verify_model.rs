@@ -19,9 +19,12 @@ pub struct Arguments {
     /// The trainer's state directory
     #[arg(long, value_name = "DIR")]
     archive: PathBuf,
-    /// The task's trust file [default: the archive's copy, which shows only the task's id]
+    /// The deployment's trust file [default: the archive's copy, which shows only the task's id]
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
+    /// The task's name, or its id [default: the archive's]
+    #[arg(long, value_name = "NAME")]
+    task: Option<String>,
     /// List the rounds that the trainer has left out, instead of failing at the first
     #[arg(long)]
     accept_skipped_rounds: bool,
@@ -34,6 +37,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let trust = arguments.trust.as_ref().map(read_trust_file).transpose()?;
     let options = VerifyOptions {
         trust: trust.as_ref(),
+        task: arguments.task.as_deref(),
         accepts_skipped_rounds: arguments.accept_skipped_rounds,
     };
     let display = ProgressDisplay::start();
@@ -60,7 +64,10 @@ fn print_report(report: &ModelReport, has_own_trust: bool) -> anyhow::Result<()>
         true => "",
         false => ", as the archive claims; add --trust to check that",
     };
-    print_line(format_args!("task: {}{source}", report.task_id))?;
+    print_line(format_args!(
+        "task: {} ({}){source}",
+        report.task_id, report.task_name
+    ))?;
     for OptimizerUse {
         optimizer,
         first_round,

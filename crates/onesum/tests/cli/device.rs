@@ -489,7 +489,7 @@ fn safetensors_files_go_through_a_round_with_noise_and_metrics() {
     let submit = "submit update.safetensors --device device.json --receipt receipt";
     let options = format!("{schema_option} --metric loss=3");
     write_tensors(&service.workspace, "update.safetensors", f32::NAN);
-    service.expect_failure(submit, 1, "add --schema");
+    service.expect_failure(submit, 1, r#"expected ["loss"]"#);
     service.expect_failure(
         &format!("{submit} {schema_option}"),
         1,

@@ -34,12 +34,18 @@ struct StolenReplica {
 }
 
 impl Service {
-    fn steal_replica(&self, replica_index: u8, round: &Round) -> StolenReplica {
-        let name = ENCLAVES[usize::from(replica_index)];
+    /// Returns the platform secret and the root secret of the replica `name`.
+    pub fn steal_secrets(&self, name: &str) -> (Secret, Secret) {
         let path =
             (self.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
         let secret = Secret::from_bytes(*fs::read(path).unwrap().last_chunk().unwrap());
         let root_secret = secret.derive_secret("onesum v1 enclave root secret", &[]);
+        (secret, root_secret)
+    }
+
+    fn steal_replica(&self, replica_index: u8, round: &Round) -> StolenReplica {
+        let name = ENCLAVES[usize::from(replica_index)];
+        let (secret, root_secret) = self.steal_secrets(name);
         let platform_seed = secret.derive_secret("onesum v1 platform key", &[]);
         let file = StateFile::new(&self.cluster.get_data_directory(name)).load_state();
         let contents = file.unwrap().into_current().unwrap();

@@ -14,6 +14,7 @@ mod copies;
 mod crashes;
 #[path = "../support/delay.rs"]
 mod delay;
+mod devices;
 mod distance;
 mod enrolment;
 mod harness;

@@ -1,7 +1,5 @@
 //! Several tasks on one deployment: their lifecycle, their limits, and their separation.
 
-use std::sync::Arc;
-
 use onesum_client::{Client, Wait, read_key_file};
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::{ENTRY_HEADER, ErrorCode, Problem, encode_base64};
@@ -25,10 +23,7 @@ impl Service {
     }
 
     pub async fn connect_task(&self, name: &str) -> Client {
-        let first = self.build_client();
-        let entry = apply_timeout(first.fetch_task(name)).await.unwrap();
-        let trust = first.trust().for_task(entry.latest_definition().unwrap());
-        Client::new(Arc::new(trust.unwrap()), self.cluster.get_aggregator_urls()).unwrap()
+        (apply_timeout(self.build_client().for_task(name)).await).unwrap()
     }
 
     /// Gives `count` new devices a receipt in round `number` of the task of `client`.

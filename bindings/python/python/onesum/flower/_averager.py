@@ -52,7 +52,7 @@ class Averager:
     """
 
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
-        schema.check_task(client.trust)
+        client._check_schema(schema)
         # A schema that decodes no sum must fail before the nodes train.
         schema.decode_sum(np.zeros(schema.dimension, np.int64))
         self._client = client

@@ -62,7 +62,7 @@ class OnesumMod:
     sent other ones than the round's members submits nothing.
 
     Args:
-        client: A client with the node's own copy of the trust file.
+        client: A client with the node's own copy of the trust file, and the task's name.
         get_device_path: Returns a node's device file. The default reads the node config's
             `onesum-device`.
         weighted_by_key: The metric that holds the weight, in apps on the Message API.
@@ -95,7 +95,7 @@ class OnesumMod:
                 self._client.fetch_open_round(Device(self._get_device_path(context)))
                 return Message(RecordDict(), reply_to=message)
             instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
-            instruction.schema.check_task(self._client.trust)
+            self._client._check_schema(instruction.schema)
             device = Device(self._get_device_path(context))
             if not self._is_selected(device, instruction.round_number):
                 logger.info("round %d does not select this node", instruction.round_number)

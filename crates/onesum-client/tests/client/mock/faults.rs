@@ -106,6 +106,10 @@ impl Mock {
         self.log.lock().pop();
     }
 
+    pub fn has_fault(&self, pattern: &str) -> bool {
+        (self.rules.lock().iter()).any(|rule| rule.pattern == pattern && rule.remaining_count > 0)
+    }
+
     pub fn clear_faults(&self) {
         self.rules.lock().clear();
     }

@@ -1,5 +1,6 @@
 //! Three mock aggregators over one shared state, behind a transport that injects faults.
 
+mod catalogue;
 mod faults;
 mod rounds;
 mod service;
@@ -13,6 +14,7 @@ use onesum_protocol::{Certificate, EpochChain, Outcome, Trust};
 use parking_lot::Mutex;
 use url::Url;
 
+pub use catalogue::Deployment;
 pub use faults::{Fault, LoggedRequest, Rule};
 pub use rounds::{FinishedRound, PUBLISHED_DIMENSION, PUBLISHED_MODEL, get_published_round};
 pub use service::State;
