@@ -75,6 +75,10 @@ pub enum ClusterError {
     OldCertificates(String),
     #[error("no replica answers")]
     NoReplicaAnswers,
+    #[error("the command for host {0} failed ({1}), so its files were kept")]
+    UpdateFailed(String, std::process::ExitStatus),
+    #[error("the files are in place, but {0} has not restarted; restart it")]
+    RestartTimeout(String),
     #[error("the node is not admitted: {0}")]
     JoinRefused(String),
     #[error("cannot join or renew the certificates: {0}")]

@@ -30,6 +30,8 @@ pub(crate) struct EtcdMember<'a> {
     pub peer_urls: &'a [(String, Url)],
     /// Keeps members of different deployments from joining each other.
     pub cluster_token: Digest,
+    /// Whether the member joins a running cluster.
+    pub is_replacement: bool,
     pub tls: &'a ServerTls,
 }
 
@@ -50,6 +52,11 @@ impl EtcdMember<'_> {
             .map(|(name, url)| format!("{name}={}", format_url(url)))
             .collect();
         let members = members.join(",");
+        let state = if self.is_replacement {
+            "existing"
+        } else {
+            "new"
+        };
         let data_directory = layout::DATA_DIRECTORY;
         let mutual_tls = format!(
             "\n  cert-file: {}\n  key-file: {}\n  trusted-ca-file: {}\n  client-cert-auth: true",
@@ -67,7 +74,7 @@ initial-advertise-peer-urls: "{peer_url}"
 initial-cluster: "{members}"
 initial-cluster-token: "{cluster_token}"
 # Change to "existing" for a member that replaces one whose disk was lost.
-initial-cluster-state: new
+initial-cluster-state: {state}
 client-transport-security:{mutual_tls}
 peer-transport-security:{mutual_tls}
   skip-client-san-verification: true

@@ -1,4 +1,4 @@
-//! `onesum set-addresses`: applies the addresses from `onesum move-host` to one host's files.
+//! Applies the addresses from `onesum move-host` to one host's files.
 //!
 //! It changes only keys that hold an address, so the operator's other edits and comments stay.
 
@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::slice;
 
 use onesum_admin::StoragePlan;
-use onesum_protocol::Digest;
 use onesum_state::ReplicaAddresses;
 use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, Item, value};
@@ -16,13 +15,12 @@ use crate::etcd::format_url;
 use crate::files::{self, Mode};
 use crate::spec::DeploymentSpec;
 use crate::topology::Placement;
-use crate::{ClusterError, Node, Role, manifest};
+use crate::{ClusterError, Node, Role, layout, manifest};
 
-/// The contents of [`crate::layout::ADDRESSES_FILE`]. It holds no secret.
+/// The contents of [`layout::ADDRESSES_FILE`]. It holds no secret.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct AddressList {
-    pub task_id: Digest,
     pub nodes: Vec<NodeAddress>,
 }
 
@@ -44,20 +42,15 @@ impl NodeAddress {
     }
 }
 
-/// Gives the nodes in `host_directory` the addresses in the file `list_path`, and returns the paths that
-/// changed. The call can be repeated. A running aggregator follows the replicas at once, and etcd after a restart.
-pub fn set_host_addresses(
+/// Gives the nodes in `host_directory` the addresses in `list_file`, and returns the paths that changed.
+/// The call can be repeated. A running aggregator follows the replicas at once, and etcd after a restart.
+pub(crate) fn set_host_addresses(
     host_directory: &Path,
-    list_path: &Path,
+    list_file: &[u8],
 ) -> Result<Vec<PathBuf>, ClusterError> {
-    let list: AddressList = files::read_toml(list_path)?;
+    let list: AddressList = toml::from_slice(list_file)
+        .map_err(|error| ClusterError::from_contents(layout::ADDRESSES_FILE.as_ref(), error))?;
     let mut nodes = manifest::read_manifest(host_directory)?;
-    if list.task_id != files::read_trust(host_directory)?.task.id().0 {
-        return Err(ClusterError::from_contents(
-            list_path,
-            "it is for another task",
-        ));
-    }
     let mut contents = Vec::new();
     for node in &mut nodes {
         let Some(own) = list

@@ -1,28 +1,32 @@
-//! `onesum move-host`: gives separate hosts new addresses.
+//! `onesum move-host` and `replace-host`: give separate hosts new addresses, or rebuild a lost one.
 //!
-//! The authority issues certificates for those addresses, and writes one file that every host applies.
-//! The deployment file changes last, so the command can be repeated.
+//! The authority issues certificates, and gives each host that calls a moved node the list of all addresses.
+//! The deployment file changes last, so the commands can be repeated.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use onesum_admin::{Admin, ConfigurationChange, StoreChange};
 use onesum_state::ClusterAccess;
 use onesum_state::retry::RETRY_INTERVAL;
-use onesum_storage::{LedgerConfig, set_etcd_peer_url};
+use onesum_storage::{LedgerConfig, replace_etcd_member, set_etcd_peer_url};
 use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
+use url::Url;
 
 use crate::files::{self, Mode};
 use crate::host::Location;
 use crate::host_addresses::{AddressList, NodeAddress};
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
+use crate::owners::read_request;
 use crate::readiness::is_listening;
 use crate::spec::DeploymentSpec;
 use crate::storage_plan::build_store_address;
 use crate::topology::Placement;
-use crate::{ClusterError, Deployment, Host, OperatorStep, Role, layout};
+use crate::{
+    ClusterError, Deployment, Host, LinkOptions, OperatorStep, PolicyReport, Role, layout, manifest,
+};
 
 /// How long the operator has to start a store at its new address.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -41,24 +45,137 @@ impl Deployment {
         let admin = Admin::connect(&access).await?;
         admin.verify_ledger().await?;
         if let Some(member) = moved.iter().find(|node| node.role == Role::Etcd) {
-            announce_etcd_member(&admin, &mut access, &spec, member).await?;
+            let (endpoints, peer_url) =
+                announce_etcd_member(&admin, &mut access, &spec, member).await?;
+            set_etcd_peer_url(
+                &endpoints,
+                &access.internal_tls,
+                &member.get_name(),
+                &peer_url,
+            )
+            .await?;
         }
-        request_step(OperatorStep::SetAddresses(
+        request_step(OperatorStep::UpdateHosts(
             &self.write_move_files(&spec, &moved)?,
         ));
         if let Some(store) = moved.iter().find(|node| node.role == Role::Store) {
-            move_store(&access, store).await?;
+            move_store(&access, store, false).await?;
         }
         self.replace_spec(spec)
     }
 
-    /// Writes the files that give stopped or lost `hosts` new addresses, and returns the one that every host
-    /// applies. It reaches no node, so the storage must be formatted and restored afterwards.
-    pub fn move_stopped_hosts(&mut self, hosts: &[Host]) -> Result<PathBuf, ClusterError> {
-        let (spec, moved) = self.plan_move(hosts)?;
-        let path = self.write_move_files(&spec, &moved)?;
+    /// Writes new files for the lost host `name`, which `moved` may give a new address. It replaces the host's
+    /// etcd member, waits until the host runs, formats its store, and revokes its earlier certificates.
+    pub async fn replace_host(
+        &mut self,
+        name: &str,
+        moved: Option<&Host>,
+        options: &LinkOptions<'_>,
+    ) -> Result<PolicyReport, ClusterError> {
+        let lost = self.list_lost_nodes(name).await?;
+        let (spec, nodes) = match moved {
+            Some(host) => self.plan_move(std::slice::from_ref(host))?,
+            None => (self.spec.clone(), lost.clone()),
+        };
+        self.check_resolvable(&nodes[0].host)?;
+        self.read_owner_keys(options.owner_key_files)?;
+        let (mut access, _key_file) = self.configure_access()?;
+        let admin = Admin::connect(&access).await?;
+        let map = admin.verify_ledger().await?.fetch_map().await?;
+        let nodes = Vec::from_iter(nodes.into_iter().filter(|node| {
+            node.role != Role::Store || map.stores.contains_key(&node.get_store_id())
+        }));
+        if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
+            let (endpoints, peer_url) =
+                announce_etcd_member(&admin, &mut access, &spec, member).await?;
+            replace_etcd_member(
+                &endpoints,
+                &access.internal_tls,
+                &member.get_name(),
+                &peer_url,
+            )
+            .await?;
+        }
+        (lost.iter()).try_for_each(|node| self.open_certificate_records().revoke_node(node))?;
+        self.write_lost_nodes(&spec, &nodes)?;
+        let mut names = vec![name.to_owned()];
+        if moved.is_some() {
+            names = self.write_address_lists(&spec, &nodes)?;
+        }
+        (options.request_step)(OperatorStep::UpdateHosts(&names));
+        let deadline = Instant::now() + MOVE_TIMEOUT;
+        for node in &nodes {
+            wait_for_node(node, deadline).await;
+            if node.role == Role::Store {
+                move_store(&access, node, true).await?;
+            }
+        }
         self.replace_spec(spec)?;
-        Ok(path)
+        // This restarts the etcd members, which needs the new one for a quorum.
+        self.publish_policy(options, |_| ()).await
+    }
+
+    /// Returns the nodes of host `name`. None may run, or need a secret that the authority lacks.
+    async fn list_lost_nodes(&self, name: &str) -> Result<Vec<Placement>, ClusterError> {
+        self.require_current_release()?;
+        let mut nodes = self.spec.topology.nodes.clone();
+        nodes.retain(|node| node.host.is_separate_host() && node.host.get_name() == name);
+        let reject = |reason| Err(ClusterError::InvalidOption(reason));
+        for node in &nodes {
+            let node_name = node.get_name();
+            if matches!(node.role, Role::Enclave | Role::Enrolment) {
+                return reject(format!(
+                    "the authority lacks the keys of {node_name}; restore its directory from a backup, or run `onesum replace-replica` for a replica"
+                ));
+            } else if is_listening((node.host.address.as_str(), node.port)).await {
+                return reject(format!(
+                    "{node_name} is running; stop host {name} and empty its directory first"
+                ));
+            }
+        }
+        match nodes.is_empty() {
+            true => reject(format!("the deployment has no separate host named {name}")),
+            false => Ok(nodes),
+        }
+    }
+
+    fn write_lost_nodes(
+        &self,
+        spec: &DeploymentSpec,
+        nodes: &[Placement],
+    ) -> Result<(), ClusterError> {
+        let mut writer = NodeWriter {
+            directory: &self.directory,
+            spec,
+            trust: &self.trust,
+            tls_authority: &self.tls_authority,
+            route: &mut |link| link.address,
+        };
+        let receipt_key =
+            files::read_key(&self.authority_directory.join(layout::RECEIPT_KEY_FILE))?;
+        let genesis = read_request(&self.authority_directory.join(layout::GENESIS_FILE))?;
+        let peer_urls = writer.route_etcd_peers()?;
+        for node in nodes {
+            match node.role {
+                Role::Aggregator => writer.write_aggregator(node, &receipt_key, &genesis)?,
+                Role::Store => writer.write_store(node)?,
+                _ => writer.write_etcd_member(node, &peer_urls, true)?,
+            }
+            manifest::append_to_manifest(
+                &node.host.resolve_directory(&self.directory),
+                spec.describe_node(node)?,
+            )?;
+        }
+        files::sync_filesystem(&self.directory)
+    }
+
+    /// Writes the files that give stopped or lost `hosts` new addresses, and returns the names of the hosts that
+    /// need them. It reaches no node, so the storage must be formatted and restored afterwards.
+    pub fn move_stopped_hosts(&mut self, hosts: &[Host]) -> Result<Vec<String>, ClusterError> {
+        let (spec, moved) = self.plan_move(hosts)?;
+        let names = self.write_move_files(&spec, &moved)?;
+        self.replace_spec(spec)?;
+        Ok(names)
     }
 
     /// Returns the deployment after the move, and the nodes of `hosts` in it.
@@ -76,12 +193,12 @@ impl Deployment {
         Ok((spec, moved))
     }
 
-    /// Writes the certificates of the `moved` nodes, and the list of all addresses, whose path it returns.
+    /// Writes the certificates of the `moved` nodes, and the lists of addresses. Returns the hosts that get one.
     fn write_move_files(
         &self,
         spec: &DeploymentSpec,
         moved: &[Placement],
-    ) -> Result<PathBuf, ClusterError> {
+    ) -> Result<Vec<String>, ClusterError> {
         let writer = NodeWriter {
             directory: &self.directory,
             spec,
@@ -98,57 +215,92 @@ impl Deployment {
             writer.write_identity(node, usage)?;
         }
         files::sync_filesystem(&self.directory)?;
+        self.write_address_lists(spec, moved)
+    }
+
+    /// Gives all addresses to the hosts of the `moved` nodes and of the nodes that call them. Returns those hosts.
+    fn write_address_lists(
+        &self,
+        spec: &DeploymentSpec,
+        moved: &[Placement],
+    ) -> Result<Vec<String>, ClusterError> {
         let nodes = (spec.topology.nodes.iter()).map(|node| NodeAddress::describe(spec, node));
         let list = AddressList {
-            task_id: self.trust.task.id().0,
             nodes: nodes.collect::<Result<_, _>>()?,
         };
-        let path = self.authority_directory.join(layout::ADDRESSES_FILE);
-        let text = files::format_toml(&path, &list)?;
-        files::replace_files(std::slice::from_ref(&path), text.as_bytes(), Mode::Public)?;
-        Ok(path)
+        let text = files::format_toml(layout::ADDRESSES_FILE.as_ref(), &list)?;
+        let is_affected = |node: &&Placement| {
+            moved.iter().any(|other| match node.role {
+                _ if other == *node => true,
+                Role::Aggregator => !other.role.is_public(),
+                role => role == Role::Etcd && other.role == Role::Etcd,
+            })
+        };
+        let mut names = BTreeSet::new();
+        for node in spec.topology.nodes.iter().filter(is_affected) {
+            let path = node
+                .host
+                .resolve_directory(&self.directory)
+                .join(layout::ADDRESSES_FILE);
+            files::replace_files(&[path], text.as_bytes(), Mode::Public)?;
+            names.insert(node.host.get_name());
+        }
+        Ok(Vec::from_iter(names))
     }
 }
 
-/// Lets aggregators and `access` use the new client URL of `member` beside the old ones, and has the
-/// other members call its new peer URL.
+/// Lets aggregators and `access` use the client URL of `member` in `spec` beside the old ones. Returns the
+/// endpoints of `access`, and the member's peer URL.
 async fn announce_etcd_member(
     admin: &Admin,
     access: &mut ClusterAccess,
     spec: &DeploymentSpec,
     member: &Placement,
-) -> Result<(), ClusterError> {
+) -> Result<(Vec<Url>, String), ClusterError> {
     let NodeAddress { node, peer_url } = NodeAddress::describe(spec, member)?;
     let (LedgerConfig::Etcd { endpoints, .. }, Some(peer_url)) = (&mut access.ledger, peer_url)
     else {
-        return Ok(());
+        return Err(ClusterError::UnknownNode(node.name));
     };
     let ledger = admin.verify_ledger().await?;
     let mut listed = ledger.fetch_map().await?.ledger_endpoints;
     if !listed.contains(&node.url.to_string()) {
         listed.push(node.url.to_string());
+        let change = ConfigurationChange {
+            ledger_endpoints: Some(listed),
+            ..ConfigurationChange::default()
+        };
+        ledger.configure(change).await?;
     }
-    let change = ConfigurationChange {
-        ledger_endpoints: Some(listed),
-        ..ConfigurationChange::default()
-    };
-    ledger.configure(change).await?;
-    set_etcd_peer_url(endpoints, &access.internal_tls, &node.name, &peer_url).await?;
-    endpoints.push(node.url);
-    Ok(())
+    if !endpoints.contains(&node.url) {
+        endpoints.push(node.url);
+    }
+    Ok((endpoints.clone(), peer_url))
 }
 
-/// Enters the address of `store` in the cluster map, once its disk is served there.
-async fn move_store(access: &ClusterAccess, store: &Placement) -> Result<(), ClusterError> {
+async fn wait_for_node(node: &Placement, deadline: Instant) {
+    while !is_listening((node.host.address.as_str(), node.port)).await && Instant::now() < deadline
+    {
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Enters the address of `store` in the cluster map, once its disk is served there. With `is_formatted`, that disk is new.
+async fn move_store(
+    access: &ClusterAccess,
+    store: &Placement,
+    is_formatted: bool,
+) -> Result<(), ClusterError> {
     let (address, deadline) = (build_store_address(store)?, Instant::now() + MOVE_TIMEOUT);
     let set_address = async || {
         let admin = Admin::connect(access).await?;
         let ledger = admin.verify_ledger().await?;
         let (id, map) = (store.get_store_id(), ledger.fetch_map().await?);
         // A store that `onesum remove-store` has dropped is in no map.
-        if (map.stores.get(&id)).is_some_and(|known| known.address != address) {
+        if (map.stores.get(&id)).is_some_and(|known| is_formatted || known.address != address) {
             let change = StoreChange {
                 address: Some(address.clone()),
+                is_formatted,
                 ..StoreChange::default()
             };
             ledger.set_store(id, change).await?;
@@ -156,11 +308,7 @@ async fn move_store(access: &ClusterAccess, store: &Placement) -> Result<(), Clu
         Ok::<_, onesum_admin::AdminError>(())
     };
     loop {
-        while !is_listening((store.host.address.as_str(), store.port)).await
-            && Instant::now() < deadline
-        {
-            sleep(RETRY_INTERVAL).await;
-        }
+        wait_for_node(store, deadline).await;
         match set_address().await {
             Err(error) if error.is_transient() && Instant::now() < deadline => {
                 sleep(RETRY_INTERVAL).await

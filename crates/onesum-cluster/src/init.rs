@@ -347,7 +347,7 @@ impl NewDeployment {
                     Some(&self.genesis),
                 )?,
                 Role::Store => writer.write_store(placement)?,
-                Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,
+                Role::Etcd => writer.write_etcd_member(placement, &etcd_peers, false)?,
                 Role::Enrolment => writer.write_enrolment_server(placement, &self.issuer_keys)?,
             }
             nodes.push((

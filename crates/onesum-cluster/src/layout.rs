@@ -66,7 +66,7 @@ pub const RECOVERY_FILE: &str = "recovery.bin";
 pub const CHAIN_FILE: &str = "chain.bin";
 /// In the authority's directory: the last request for a roster change, with the chain before it.
 pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
-/// In the authority's directory: every node's address after the last `onesum move-host`.
+/// In a separate host's update: every node's address after `onesum move-host`.
 pub const ADDRESSES_FILE: &str = "addresses.toml";
 /// In the authority's directory: every epoch that an earlier release's `onesum recover` has signed.
 pub const EPOCHS_FILE: &str = "epochs.bin";
@@ -96,6 +96,7 @@ pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";
+pub(crate) const RESTART_REQUEST_FILE: &str = ".restart";
 pub(crate) const LOCK_FILE: &str = ".lock";
 
 /// The `version` key of the manifest or the deployment file. A value outside `1..=CURRENT` fails to parse.

@@ -41,6 +41,7 @@ mod host;
 mod host_addresses;
 mod host_move;
 mod host_resources;
+mod host_update;
 mod init;
 mod join;
 pub mod layout;
@@ -58,6 +59,7 @@ mod policy_publication;
 mod ports;
 mod process;
 mod readiness;
+mod rebuild;
 mod receipt_key;
 mod recovery;
 mod replica_inspection;
@@ -87,8 +89,10 @@ pub use etcd_guard::run_guarded_etcd;
 pub use files::read_or_generate_key;
 pub use files::read_toml;
 pub use host::Host;
-pub use host_addresses::set_host_addresses;
 pub use host_resources::measure_memory_share;
+pub use host_update::{
+    UpdateReport, apply_host_update, send_host_update, wait_for_restart_request,
+};
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use join::{JoinOptions, TokenOptions, build_join_router, run_joined_aggregator};
 pub use manifest::Node;

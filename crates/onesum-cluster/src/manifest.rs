@@ -52,6 +52,12 @@ pub(crate) fn read_manifest(host_directory: &Path) -> Result<Vec<Node>, ClusterE
     Ok(files::read_toml::<Manifest>(&path)?.nodes)
 }
 
+pub(crate) fn parse_manifest(contents: &[u8]) -> Result<Vec<Node>, ClusterError> {
+    let manifest: Manifest = toml::from_slice(contents)
+        .map_err(|error| ClusterError::from_contents(layout::MANIFEST_FILE.as_ref(), error))?;
+    Ok(manifest.nodes)
+}
+
 /// Returns the name of the first aggregator in the host's manifest.
 pub(crate) fn find_aggregator_name(host_directory: &Path) -> Result<String, ClusterError> {
     let mut nodes = read_manifest(host_directory)?.into_iter();

@@ -32,8 +32,8 @@ pub struct LinkOptions<'a> {
 pub enum OperatorStep<'a> {
     /// Run `onesum permit` with this file on each replica's host.
     Permit(&'a Path),
-    /// Run `onesum set-addresses` with this file on every host, and start the moved one.
-    SetAddresses(&'a Path),
+    /// Run `onesum update-host` for these hosts, and start a moved or new one.
+    UpdateHosts(&'a [String]),
     /// Copy this file under `hosts/` to its host.
     CopyFile(&'a Path),
     /// Start this new node, whose host has this directory.

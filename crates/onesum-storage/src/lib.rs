@@ -25,7 +25,7 @@ pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
     LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MIN_LEDGER_RATE, MemberHealth,
     Position, Record, Snapshot, Transaction, Version, create_ledger, open_ledger,
-    set_etcd_peer_url,
+    replace_etcd_member, set_etcd_peer_url,
 };
 pub use names::{ParseError, StoreAddress, StoreId, Zone};
 pub use placement::{ZoneLoss, assess_store_loss, assess_zone_losses, select_archive};

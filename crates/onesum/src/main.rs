@@ -64,9 +64,13 @@ enum Command {
     /// Add a store to a deployment
     AddStore(commands::add_node::StoreArguments),
     /// Give a separate host a new address
-    MoveHost(commands::move_host::Arguments),
-    /// Apply the addresses from `onesum move-host` to this host's files
-    SetAddresses(commands::move_host::HostArguments),
+    MoveHost(commands::hosts::MoveArguments),
+    /// Rebuild a lost host's aggregators, stores and etcd member
+    ReplaceHost(commands::hosts::ReplacementArguments),
+    /// Send a separate host the files that other commands have written for it
+    UpdateHost(commands::hosts::UpdateArguments),
+    /// Apply the files from `onesum update-host` to this host, and restart the nodes that need it
+    ApplyUpdate(commands::hosts::ApplicationArguments),
     /// Move a store, or replace its disk
     SetStore(commands::set_store::Arguments),
     /// Change the round duration or the retention, and print the cluster map
@@ -185,8 +189,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             commands::add_node::run_remove_aggregator(arguments)
         }
         Command::AddStore(arguments) => commands::add_node::run_add_store(arguments),
-        Command::MoveHost(arguments) => commands::move_host::run(arguments),
-        Command::SetAddresses(arguments) => commands::move_host::run_on_host(arguments),
+        Command::MoveHost(arguments) => commands::hosts::run_move(arguments),
+        Command::ReplaceHost(arguments) => commands::hosts::run_replacement(arguments),
+        Command::UpdateHost(arguments) => commands::hosts::run_update(arguments),
+        Command::ApplyUpdate(arguments) => commands::hosts::run_application(arguments),
         Command::SetStore(arguments) => commands::set_store::run(arguments),
         Command::Configure(arguments) => commands::configure::run(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use super::{JOIN_PATH, JoinReply, JoinRequest, JoinSettings, JoinToken, SignedGr
 use crate::enrolment_servers::get_unix_seconds;
 use crate::files::{self, Mode};
 use crate::host_resources::measure_spill_share;
+use crate::host_update::is_relative_path;
 use crate::process::{spawn_child, stop_child};
 use crate::{ClusterError, layout, manifest};
 
@@ -220,10 +221,7 @@ impl JoinOptions {
 
     fn write_node_files(&self, node_files: &[(String, Vec<u8>)]) -> Result<(), ClusterError> {
         node_files.iter().try_for_each(|(name, contents)| {
-            if !Path::new(name)
-                .components()
-                .all(|part| matches!(part, Component::Normal(_)))
-            {
+            if !is_relative_path(name) {
                 return Err(ClusterError::JoinFailed(format!(
                     "the reply names the path {name:?}"
                 )));

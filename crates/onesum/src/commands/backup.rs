@@ -72,7 +72,10 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
     let report =
         runtime::block_on(async { Ok(Admin::create(&access).await?.restore(options).await?) })?;
     display.finish();
+    print_restore_report(&report)
+}
 
+pub fn print_restore_report(report: &onesum_admin::RestoreReport) -> anyhow::Result<ExitCode> {
     print_line(format_args!("ledger: {}", report.ledger_id))?;
     for (round, model) in &report.missing_models {
         print_line(format_args!(

@@ -265,9 +265,14 @@ async fn serve_node<C, E: Into<anyhow::Error>>(
     run: impl AsyncFnOnce(C, CancellationToken) -> Result<(), E>,
 ) -> anyhow::Result<ExitCode> {
     heap::start_heap_trimmer().context("cannot start a thread")?;
-    run(config, runtime::listen_for_shutdown()?)
-        .await
-        .map_err(Into::into)?;
+    let shutdown = runtime::listen_for_shutdown()?;
+    let trigger = shutdown.clone();
+    tokio::spawn(async move {
+        onesum_cluster::wait_for_restart_request().await;
+        tracing::info!("shutting down, since an update needs a restart");
+        trigger.cancel();
+    });
+    run(config, shutdown).await.map_err(Into::into)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -8,6 +8,7 @@ use onesum_cluster::layout::RECOVERY_FILE;
 use onesum_cluster::{Deployment, RecoveryOptions, permit_link};
 use onesum_protocol::{LinkKind, LinkProposal, get_round_range};
 
+use super::backup::print_restore_report;
 use crate::output::print_line;
 use crate::runtime;
 
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Recover although the deployment takes uploads, as it may after a snapshot was reverted
     #[arg(long)]
     force: bool,
+    /// After separate hosts have lost every disk: also format their stores and etcd, and restore this backup
+    #[arg(long, value_name = "BACKUP_DIR")]
+    backup: Option<PathBuf>,
 }
 
 /// The arguments of a command that signs a link.
@@ -56,12 +60,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         is_forced: arguments.force,
     };
     let deployment = Deployment::open(&arguments.directory)?;
-    let recovery = async {
-        Ok(deployment
-            .recover(&program, &options, request_permits)
-            .await?)
-    };
-    let report = runtime::block_on(recovery)?;
+    let (report, restored) = runtime::block_on(async {
+        Ok(match &arguments.backup {
+            None => (
+                deployment
+                    .recover(&program, &options, request_permits)
+                    .await?,
+                None,
+            ),
+            Some(backup) => {
+                let recovery =
+                    deployment.recover_from_backup(backup, &program, &options, request_permits);
+                recovery
+                    .await
+                    .map(|(report, restored)| (report, Some(restored)))?
+            }
+        })
+    })?;
     let gap = report.task.epoch().context("the task has no epoch")?.gap();
     print_line(format_args!(
         "Epoch {} begins with round {}.\n\
@@ -87,7 +102,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "  onesum set-store {id} --address {address} --config CONFIG"
         ))?;
     }
-    Ok(ExitCode::SUCCESS)
+    restored.map_or(Ok(ExitCode::SUCCESS), |report| {
+        print_restore_report(&report)
+    })
 }
 
 pub fn run_permit(arguments: PermitArguments) -> anyhow::Result<ExitCode> {

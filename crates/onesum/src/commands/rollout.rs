@@ -80,7 +80,7 @@ pub fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result
         print_line(format_args!("wrote {}", path.display()))?;
     }
     print_line(format_args!(
-        "next: copy any file under hosts/ to its host, {next_step}"
+        "next: run `onesum update-host` for any host under hosts/, {next_step}"
     ))?;
     Ok(ExitCode::SUCCESS)
 }

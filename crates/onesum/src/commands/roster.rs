@@ -172,9 +172,9 @@ pub fn report_step(step: OperatorStep) {
 
 pub fn print_step(step: OperatorStep) -> anyhow::Result<()> {
     match step {
-        OperatorStep::SetAddresses(path) => print_line(format_args!(
-            "Apply {} on every host, with `onesum set-addresses FILE HOST_DIR`. On a moved host, first stop its nodes and move its certificates from hosts/ there, and then start it.",
-            path.display()
+        OperatorStep::UpdateHosts(names) => print_line(format_args!(
+            "Run `onesum update-host` for each of these hosts: {}. Stop a moved host's nodes before that, and start a moved or new host afterwards.",
+            names.join(", ")
         )),
         OperatorStep::Permit(path) => {
             request_permits(path);

@@ -1,9 +1,9 @@
-//! Separate hosts get new addresses, for which other loopback addresses stand in.
+//! Separate hosts are updated, replaced and get new addresses, for which other loopback addresses stand in.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use onesum_client::Client;
 use onesum_cluster::{Cluster, Enroller, Role};
@@ -29,27 +29,39 @@ impl Hosts {
         ('a'..='i').map(|letter| format!("host-{letter}"))
     }
 
-    /// Moves the files of host `name` out of the deployment's directory, over its own.
-    fn deliver_files(&self, name: &str) {
-        let paths = [format!("task/hosts/{name}"), name.to_owned()]
-            .map(|path| self.workspace.resolve(path));
-        assert!(
-            Command::new("cp")
-                .arg("-aT")
-                .args(&paths)
-                .status()
-                .unwrap()
-                .success()
-        );
-        fs::remove_dir_all(&paths[0]).unwrap();
-    }
-
-    fn set_addresses(&self) {
-        for name in Self::list_names() {
-            (self.workspace).expect_success(&format!(
-                "set-addresses task/authority/addresses.toml {name}"
-            ));
+    /// Runs `update-host` for each host that has files in the deployment's directory, and returns the output.
+    /// Meanwhile it restarts the nodes that exit, as a supervisor does.
+    fn update_hosts(&mut self) -> String {
+        let (workspace, mut output) = (&self.workspace, String::new());
+        for name in Self::list_names()
+            .filter(|name| workspace.resolve(format!("task/hosts/{name}")).exists())
+        {
+            let command = format!(
+                "update-host task {name} -- {} apply-update {name}",
+                get_program()
+            );
+            let mut process = workspace
+                .build_command(&command)
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap();
+            wait_until(&command, || {
+                self.running
+                    .get_mut(&name)
+                    .map(Cluster::start_all)
+                    .transpose()
+                    .unwrap();
+                process.try_wait().unwrap().is_some()
+            });
+            let result = process.wait_with_output().unwrap();
+            assert!(
+                result.status.success()
+                    && !workspace.resolve(format!("task/hosts/{name}")).exists(),
+                "{command}"
+            );
+            output += str::from_utf8(&result.stdout).unwrap();
         }
+        output
     }
 
     /// Starts every node that is not running.
@@ -72,7 +84,7 @@ impl Hosts {
         }
     }
 
-    /// Returns a client of the running aggregators, with the first trust file.
+    /// Returns a client of the running aggregators.
     fn build_client(&self) -> Client {
         let urls = self.running.values().flat_map(Cluster::get_aggregator_urls);
         self.workspace.build_client(urls.collect())
@@ -101,12 +113,11 @@ impl Hosts {
         (process, lines)
     }
 
-    async fn move_host(&mut self, name: &str, address: &str) {
-        let (mut process, _lines) =
-            self.start_command(&format!("move-host task {name} --address {address}"));
+    /// Runs `command`, which waits until the stopped host `name` is back.
+    async fn change_host(&mut self, name: &str, command: &str) {
+        let (mut process, _lines) = self.start_command(command);
         self.running.remove(name);
-        self.deliver_files(name);
-        self.set_addresses();
+        self.update_hosts();
         self.start_nodes();
         assert!(process.0.wait().unwrap().success());
         self.wait_until_ready().await;
@@ -123,7 +134,7 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
         running: BTreeMap::new(),
         workspace,
     };
-    Hosts::list_names().for_each(|name| hosts.deliver_files(&name));
+    hosts.update_hosts();
     hosts.start_nodes();
     hosts.wait_until_ready().await;
     let enroller = Enroller::open(&hosts.workspace.resolve("task")).unwrap();
@@ -146,18 +157,63 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
     let client = hosts.build_client();
     let mut cohort = Cohort::new(client.fetch_open_round().await.unwrap().round);
     for (name, address) in [("host-a", "127.0.5.1"), ("host-d", "127.0.5.4")] {
-        let phones = prepare_phones(&cohort.round, &enroll_devices(FLOOR / 2));
-        let move_host = async || hosts.move_host(name, address).await;
+        let (phones, command) = (
+            prepare_phones(&cohort.round, &enroll_devices(FLOOR / 4)),
+            format!("move-host task {name} --address {address}"),
+        );
+        let move_host = async || hosts.change_host(name, &command).await;
         cohort.upload_during(&client, &phones, move_host).await;
     }
     hosts.run_operator_command("repair");
-    // Without zone b, every quorum needs the moved nodes. Zone c's aggregator restarts for etcd.
+
+    let phones = prepare_phones(&cohort.round, &enroll_devices(FLOOR / 4));
+    let rotate_keys = async || {
+        for command in [
+            "rotate-tls-authority task",
+            "rotate-receipt-key task",
+            "rotate-receipt-key task --activate",
+        ] {
+            hosts.workspace.expect_success(command);
+        }
+        (hosts.workspace).expect_failure(
+            "rotate-tls-authority task --retire",
+            1,
+            "from the old authority: aggregator-0, aggregator-1",
+        );
+        let wrong_host = format!(
+            "update-host task host-a -- {} apply-update host-b",
+            get_program()
+        );
+        (hosts.workspace).expect_failure(&wrong_host, 1, "for the nodes of another host");
+        assert_eq!(
+            hosts
+                .update_hosts()
+                .matches("restarted aggregator-")
+                .count(),
+            3
+        );
+        hosts.wait_until_ready().await;
+        hosts
+            .workspace
+            .expect_success("rotate-tls-authority task --retire");
+    };
+    cohort.upload_during(&client, &phones, rotate_keys).await;
+
+    (hosts.workspace).expect_failure("replace-host task host-c", 2, "aggregator-2 is running");
+    let phones = prepare_phones(&cohort.round, &enroll_devices(FLOOR / 4));
+    let replace_host = async || {
+        hosts.running.remove("host-c");
+        fs::remove_dir_all(hosts.workspace.resolve("host-c")).unwrap();
+        hosts
+            .change_host("host-c", "replace-host task host-c --address 127.0.5.3")
+            .await;
+    };
+    cohort.upload_during(&client, &phones, replace_host).await;
+    hosts.run_operator_command("repair");
+    // Without zone b, every quorum needs the moved and the replaced nodes.
     for name in ["host-b", "host-e", "host-h"] {
         hosts.running.remove(name);
     }
-    let host = hosts.running.get_mut("host-c").unwrap();
-    host.kill("aggregator-2").unwrap();
-    host.start("aggregator-2").unwrap();
     hosts.run_operator_command("close 1");
     cohort.assert_published(&hosts.build_client()).await;
     hosts.run_operator_command("backup saved");
@@ -173,12 +229,9 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
     hosts
         .workspace
         .expect_success("move-host task --hosts new.toml");
-    Hosts::list_names().for_each(|name| hosts.deliver_files(&name));
-    hosts.set_addresses();
+    hosts.update_hosts();
     hosts.start_nodes();
-    hosts.run_operator_command("format");
-    hosts.run_operator_command("restore saved");
-    let (mut recovery, lines) = hosts.start_command("recover task");
+    let (mut recovery, lines) = hosts.start_command("recover task --backup saved");
     for (name, host) in &hosts.running {
         for node in host
             .get_nodes()
@@ -192,13 +245,11 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
             hosts.workspace.expect_success(&command);
         }
     }
-    for line in lines {
-        if let Some(command) = line.strip_prefix("  onesum ") {
-            hosts.run_operator_command(command.trim_end_matches(" --config CONFIG"));
-        }
-    }
-    assert!(recovery.0.wait().unwrap().success());
-    hosts.run_operator_command("restore saved");
+    let output = Vec::from_iter(lines).join("\n");
+    assert!(
+        recovery.0.wait().unwrap().success() && !output.contains("set-store"),
+        "{output}"
+    );
     let client = hosts.build_client();
     wait_until_async("the recovered round is open", async || {
         (client.fetch_open_round().await)

@@ -1,12 +1,14 @@
-//! Changes the address at which the other etcd members reach one.
+//! Changes the address at which the other etcd members reach one, or replaces a member.
+
+use std::time::Duration;
 
 use onesum_transport::ClientTls;
 use prost::Message;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use url::Url;
 
 use super::messages::Request;
-use super::{EtcdLedger, REQUEST_TIMEOUT};
+use super::{BULK_TIMEOUT, EtcdLedger, REQUEST_TIMEOUT};
 use crate::LedgerError;
 
 /// Gives the member `name` of the cluster at `endpoints` the peer URL `peer_url`. It can be repeated.
@@ -37,6 +39,71 @@ pub async fn set_etcd_peer_url(
     (timeout(REQUEST_TIMEOUT, update_member).await)
         .map_err(|_| LedgerError::Timeout(REQUEST_TIMEOUT))?
         .map_err(|status| LedgerError::Unavailable(status.message().to_owned()))
+}
+
+/// Removes the member `name`, whose data is lost, and lets an empty one join at `peer_url`. It can be repeated.
+pub async fn replace_etcd_member(
+    endpoints: &[Url],
+    tls: &ClientTls,
+    name: &str,
+    peer_url: &str,
+) -> Result<(), LedgerError> {
+    const RETRY_DELAY: Duration = Duration::from_millis(500);
+    let (cluster, peer_urls) = (
+        EtcdLedger::open(endpoints, "", Some(tls))?.cluster,
+        vec![peer_url.to_owned()],
+    );
+    let mut last_error = "no member answers".to_owned();
+    let replace_member = async || -> Result<(), tonic::Status> {
+        let members = cluster
+            .send_with_retries(MemberListRequest {})
+            .await?
+            .members;
+        // A member has no name until its first start.
+        if let Some(member) = members.iter().find(|member| member.name == name) {
+            cluster
+                .send_once(MemberRemoveRequest { id: member.id })
+                .await?;
+        } else if members.iter().any(|member| member.peer_urls == peer_urls) {
+            return Ok(());
+        }
+        cluster
+            .send_once(MemberAddRequest {
+                peer_urls: peer_urls.clone(),
+            })
+            .await
+    };
+    // etcd refuses a change until its members have been connected for 5 s.
+    let attempts = async {
+        while let Err(status) = replace_member().await {
+            status.message().clone_into(&mut last_error);
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    let result = timeout(BULK_TIMEOUT, attempts).await;
+    result.map_err(|_| LedgerError::Unavailable(last_error))
+}
+
+#[derive(Clone, Message)]
+struct MemberRemoveRequest {
+    #[prost(uint64, tag = "1")]
+    id: u64,
+}
+
+impl Request for MemberRemoveRequest {
+    const METHOD: &str = "/etcdserverpb.Cluster/MemberRemove";
+    type Response = ();
+}
+
+#[derive(Clone, Message)]
+struct MemberAddRequest {
+    #[prost(string, repeated, tag = "1")]
+    peer_urls: Vec<String>,
+}
+
+impl Request for MemberAddRequest {
+    const METHOD: &str = "/etcdserverpb.Cluster/MemberAdd";
+    type Response = ();
 }
 
 #[derive(Clone, Message)]

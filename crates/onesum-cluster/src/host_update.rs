@@ -1,0 +1,335 @@
+//! `onesum update-host` and `apply-update`: move what the authority has written for a separate host to that host.
+//!
+//! The update travels on the standard input of a command that the operator names, such as `ssh`. Its files leave
+//! the authority's directory only after that command has succeeded, and applying an update again changes nothing.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, fchown};
+use std::path::{Component, Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_fs::{TemporaryFile, get_parent_directory, ignore_not_found};
+use onesum_protocol::{Digest, Document};
+use tokio::time::sleep;
+use zeroize::Zeroizing;
+
+use crate::files::{self, Mode};
+use crate::host_addresses::set_host_addresses;
+use crate::readiness::is_listening;
+use crate::{ClusterError, Node, layout, manifest};
+
+/// A node reads these only at its start.
+const STARTUP_FILES: [&str; 3] = [
+    layout::CONFIG_FILE,
+    layout::RECEIPT_KEY_FILE,
+    layout::ENCLAVE_BINARY_FILE,
+];
+/// Covers an aggregator's drain, and a supervisor's delay.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(100);
+/// Shorter than the time for which a restarting node's port is closed.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RESTART_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HostUpdate {
+    deployment_id: Digest,
+    /// Each directory precedes its contents.
+    entries: Vec<UpdateEntry>,
+}
+
+impl Document for HostUpdate {
+    const NAME: &'static str = "host update";
+    const MAGIC: [u8; 4] = *b"1SHU";
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct UpdateEntry {
+    /// Relative to the host's directory.
+    path: String,
+    mode: u32,
+    /// A directory has none.
+    contents: Option<Vec<u8>>,
+}
+
+impl Drop for UpdateEntry {
+    fn drop(&mut self) {
+        zeroize::Zeroize::zeroize(&mut self.contents);
+    }
+}
+
+/// What [`apply_host_update`] has done.
+#[derive(Debug, Default)]
+pub struct UpdateReport {
+    /// The files that have changed.
+    pub written_paths: Vec<PathBuf>,
+    /// The nodes that were restarted.
+    pub restarted_names: Vec<String>,
+}
+
+/// Writes the files under `hosts/NAME` of the deployment in `directory` to the input of `command`, and deletes
+/// them once that succeeds. It takes no lock, since another command may be waiting for this update.
+pub fn send_host_update(
+    directory: &Path,
+    name: &str,
+    mut command: Command,
+) -> Result<(), ClusterError> {
+    let (hosts_directory, deployment_id) = (
+        directory.join(layout::HOSTS_DIRECTORY),
+        files::read_trust(directory)?.task.deployment_id(),
+    );
+    let host_directory = hosts_directory.join(name);
+    if host_directory.parent() != Some(&hosts_directory)
+        || !is_relative_path(name)
+        || !host_directory.is_dir()
+    {
+        return Err(ClusterError::InvalidOption(format!(
+            "{} has no files for a host named {name:?}",
+            hosts_directory.display()
+        )));
+    }
+    let mut update = HostUpdate {
+        deployment_id,
+        entries: Vec::new(),
+    };
+    read_entries(&host_directory, Path::new(""), &mut update.entries)
+        .map_err(files::map_io_error("read", &host_directory))?;
+    let program = PathBuf::from(command.get_program());
+    let mut child =
+        (command.stdin(Stdio::piped()).spawn()).map_err(|cause| ClusterError::Spawn {
+            program: program.clone(),
+            cause,
+        })?;
+    let writing = child
+        .stdin
+        .take()
+        .map(|mut input| input.write_all(&Zeroizing::new(update.to_bytes())));
+    let status = child
+        .wait()
+        .map_err(files::map_io_error("wait for", &program))?;
+    if !status.success() {
+        return Err(ClusterError::UpdateFailed(name.to_owned(), status));
+    }
+    writing
+        .transpose()
+        .map_err(files::map_io_error("write to", &program))?;
+    // A file that another command has written meanwhile stays, with its directories.
+    for entry in update.entries.iter().rev() {
+        let path = host_directory.join(&entry.path);
+        match &entry.contents {
+            None => drop(fs::remove_dir(&path)),
+            Some(contents) if has_contents(&path, contents) => {
+                fs::remove_file(&path).map_err(files::map_io_error("remove", &path))?
+            }
+            Some(_) => {}
+        }
+    }
+    drop(fs::remove_dir(&host_directory));
+    files::sync_filesystem(directory)
+}
+
+/// Applies the update `document` to `host_directory`, which it creates for a new host. It adds nodes to the
+/// manifest, changes addresses, and then restarts each running node that needs it, one at a time.
+pub async fn apply_host_update(
+    host_directory: &Path,
+    document: &[u8],
+) -> Result<UpdateReport, ClusterError> {
+    let update = HostUpdate::from_bytes(document)
+        .map_err(|error| ClusterError::from_contents("the input".as_ref(), error))?;
+    let find_file = |name: &str| {
+        (update.entries.iter().find(|entry| entry.path == name))
+            .and_then(|entry| entry.contents.as_deref())
+    };
+    let old_nodes = match manifest::read_manifest(host_directory) {
+        Err(ClusterError::NoManifest(_)) if find_file(layout::MANIFEST_FILE).is_some() => {
+            Vec::new()
+        }
+        result => result?,
+    };
+    let added_nodes = find_file(layout::MANIFEST_FILE)
+        .map(manifest::parse_manifest)
+        .transpose()?
+        .unwrap_or_default();
+    update.check_target(host_directory, &[&old_nodes[..], &added_nodes].concat())?;
+
+    let mut report = UpdateReport::default();
+    fs::create_dir_all(host_directory).map_err(files::map_io_error("create", host_directory))?;
+    for entry in (update.entries.iter()).filter(|entry| {
+        ![layout::MANIFEST_FILE, layout::ADDRESSES_FILE].contains(&entry.path.as_str())
+    }) {
+        let path = host_directory.join(&entry.path);
+        if entry
+            .contents
+            .as_ref()
+            .is_none_or(|contents| !has_contents(&path, contents))
+        {
+            entry
+                .write_to(&path)
+                .map_err(files::map_io_error("write", &path))?;
+            report
+                .written_paths
+                .extend(entry.contents.as_ref().map(|_| path));
+        }
+    }
+    // A running supervisor starts a node as soon as the manifest lists it.
+    files::sync_filesystem(host_directory)?;
+    (added_nodes.into_iter())
+        .try_for_each(|node| manifest::append_to_manifest(host_directory, node))?;
+    if let Some(list) = find_file(layout::ADDRESSES_FILE) {
+        report
+            .written_paths
+            .extend(set_host_addresses(host_directory, list)?);
+    }
+    files::sync_filesystem(host_directory)?;
+    for node in manifest::read_manifest(host_directory)?
+        .iter()
+        .filter(|node| old_nodes.contains(node))
+    {
+        let directory = host_directory.join(&node.name);
+        if STARTUP_FILES
+            .iter()
+            .any(|name| report.written_paths.contains(&directory.join(name)))
+            && restart_node(&directory, node).await?
+        {
+            report.restarted_names.push(node.name.clone());
+        }
+    }
+    Ok(report)
+}
+
+/// Returns once [`apply_host_update`] asks for a restart of the node in the working directory. That command
+/// cannot signal the node, whose supervisor and process it does not know.
+pub async fn wait_for_restart_request() {
+    let read_version = async || {
+        let file = tokio::fs::metadata(layout::RESTART_REQUEST_FILE)
+            .await
+            .ok()?;
+        Some((file.ino(), file.modified().ok()))
+    };
+    let first_version = read_version().await;
+    while read_version()
+        .await
+        .is_none_or(|version| Some(version) == first_version)
+    {
+        sleep(RESTART_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns `false` if `node` is not running.
+async fn restart_node(directory: &Path, node: &Node) -> Result<bool, ClusterError> {
+    let is_running = async || is_listening(&node.listen[..]).await;
+    if !is_running().await {
+        return Ok(false);
+    }
+    files::write_file(
+        &directory.join(layout::RESTART_REQUEST_FILE),
+        "",
+        Mode::Public,
+    )?;
+    let deadline = Instant::now() + RESTART_TIMEOUT;
+    for is_expected in [false, true] {
+        while is_running().await != is_expected {
+            if Instant::now() >= deadline {
+                return Err(ClusterError::RestartTimeout(node.name.clone()));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(true)
+}
+
+impl HostUpdate {
+    /// Fails unless the update is for the deployment of `host_directory`, and for one of `nodes`.
+    fn check_target(&self, host_directory: &Path, nodes: &[Node]) -> Result<(), ClusterError> {
+        let has_trust = host_directory.join(layout::TRUST_FILE).exists();
+        let mut node_names = (self.entries.iter())
+            .filter(|entry| entry.contents.is_none() && !entry.path.contains('/'))
+            .peekable();
+        let reason = if has_trust
+            && files::read_trust(host_directory)?.task.deployment_id() != self.deployment_id
+        {
+            "the update is for another deployment"
+        } else if !self
+            .entries
+            .iter()
+            .all(|entry| is_relative_path(&entry.path))
+        {
+            "the update names a path outside the directory"
+        } else if node_names.peek().is_some()
+            && !node_names.any(|entry| nodes.iter().any(|node| node.name == entry.path))
+        {
+            "the update is for the nodes of another host"
+        } else {
+            return Ok(());
+        };
+        Err(ClusterError::from_contents(host_directory, reason))
+    }
+}
+
+impl UpdateEntry {
+    /// A replaced file keeps its owner and mode. A new entry gets the owner of its directory, if this process may do that.
+    fn write_to(&self, path: &Path) -> io::Result<()> {
+        let (replaced, parent) = (
+            ignore_not_found(fs::metadata(path))?,
+            fs::metadata(get_parent_directory(path))?,
+        );
+        let permissions =
+            Permissions::from_mode(replaced.as_ref().map_or(self.mode, MetadataExt::mode) & 0o777);
+        let owner = replaced.as_ref().unwrap_or(&parent);
+        let (user, group) = (Some(owner.uid()), Some(owner.gid()));
+        match &self.contents {
+            None if replaced.is_some() => Ok(()),
+            None => {
+                fs::create_dir(path)?;
+                let _needs_root = chown(path, user, group);
+                fs::set_permissions(path, permissions)
+            }
+            Some(contents) => {
+                let file = TemporaryFile::create(path)?;
+                let _needs_root = fchown(file.as_file(), user, group);
+                file.as_file().set_permissions(permissions)?;
+                file.as_file().write_all(contents)?;
+                file.as_file().sync_all()?;
+                file.replace_destination()
+            }
+        }
+    }
+}
+
+fn read_entries(
+    root: &Path,
+    relative_directory: &Path,
+    entries: &mut Vec<UpdateEntry>,
+) -> io::Result<()> {
+    for entry in fs::read_dir(root.join(relative_directory))? {
+        let relative_path = relative_directory.join(entry?.file_name());
+        let metadata = fs::metadata(root.join(&relative_path))?;
+        entries.push(UpdateEntry {
+            path: (relative_path
+                .to_str()
+                .ok_or(io::ErrorKind::InvalidFilename)?)
+            .to_owned(),
+            mode: metadata.mode(),
+            contents: (!metadata.is_dir())
+                .then(|| fs::read(root.join(&relative_path)))
+                .transpose()?,
+        });
+        if metadata.is_dir() {
+            read_entries(root, &relative_path, entries)?;
+        }
+    }
+    Ok(())
+}
+
+fn has_contents(path: &Path, contents: &[u8]) -> bool {
+    fs::read(path).is_ok_and(|stored| *Zeroizing::new(stored) == contents)
+}
+
+/// Whether `path` stays within the directory that it starts at.
+pub(crate) fn is_relative_path(path: &str) -> bool {
+    Path::new(path)
+        .components()
+        .all(|part| matches!(part, Component::Normal(_)))
+}
