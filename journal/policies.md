@@ -18,14 +18,6 @@ A policy is ordered by its link before its version, or removed owners could outr
 ## Revocation
 
 A launcher or store verifies a chain from its own anchor, and keeps the union of all revocations. The command sends the signed policy before it asks the log or the ledger, which the thief can obstruct.
-The check is not in the TLS handshake, which a resumed session skips: each connection waits for its certificate's digest to appear, and ends then.
+The check is not in the TLS handshake, which a resumed session skips: each connection verifies its chain again after each revocation.
 
-| Option for etcd | Why not |
-|---|---|
-| A user for each aggregator, which the command deletes | Every certificate so far has one common name, and authentication is off. A migration would need new certificates on every host |
-| A proxy in front of each member | Another hop for each commit |
-| **A revocation list, and a restart of each member** | Chosen. Until that restart the thief can write to the ledger |
-
-## Left out
-
-The TLS authority cannot be rotated yet. So a thief keeps the server certificate of its host, with which it can pose as that aggregator, and learn no more than an aggregator does.
+[Certificates in service](certificates.md) covers etcd, server certificates and the TLS authority.

@@ -51,6 +51,7 @@ spec:
             - {name: ONESUM_AGGREGATOR_0, value: "aggregator-0:7400"}
             - {name: ONESUM_AGGREGATOR_1, value: "aggregator-1:7400"}
             - {name: ONESUM_AGGREGATOR_2, value: "aggregator-2:7400"}
+            - {name: ONESUM_JOINED, value: "joined.onesum.svc.cluster.local:7400"}
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}

@@ -9,6 +9,8 @@ resources:
   - store.yaml
   - etcd.yaml
   - balancer.yaml
+  # For autoscaling, once the Secret join-token exists:
+  # - joined.yaml
 patches:
   - path: node.patch.yaml
     target:

@@ -17,7 +17,7 @@ spec:
     - from:
         - podSelector:
             matchExpressions:
-              - {key: onesum/role, operator: In, values: [aggregator, etcd, balancer]}
+              - {key: onesum/role, operator: In, values: [aggregator, joined, etcd, balancer]}
         - namespaceSelector:
             matchLabels: {kubernetes.io/metadata.name: monitoring}
 ---

@@ -39,7 +39,7 @@ pub fn run_revocation(arguments: RevocationArguments) -> anyhow::Result<ExitCode
     let next_step = match role {
         None => return Ok(ExitCode::SUCCESS),
         Some(Role::Aggregator) => {
-            "restart the aggregators one at a time, and run `onesum rotate-receipt-key --retire`. Also replace any S3 credentials"
+            "or on one host restart the aggregators in turn, and run `onesum rotate-receipt-key --retire`. Also replace any S3 credentials, and any join token unless the node had joined"
         }
         Some(Role::Enclave) => "or run `onesum replace-replica` if its platform.key is exposed too",
         Some(Role::Store) => "and run `onesum repair --scrub`",

@@ -36,7 +36,8 @@ pub struct UpgradeArguments {
 
 pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
     if arguments.activate {
-        let next_step = "and restart the aggregators one at a time; --retire then ends the old key";
+        let next_step =
+            "or on one host restart the aggregators in turn; --retire then ends the old key";
         let mut deployment = Deployment::open(&arguments.roster.directory)?;
         return report_step(&deployment.activate_receipt_key()?, next_step);
     }
@@ -55,7 +56,7 @@ pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode
 pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCode> {
     let binary = arguments.binary.resolve_path()?;
     if arguments.activate {
-        let next_step = "and restart the enclaves one at a time; --retire then removes the old binary from the roster";
+        let next_step = "or on one host restart the enclaves in turn; --retire then removes the old binary from the roster";
         let deployment = Deployment::open(&arguments.roster.directory)?;
         return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
     }
