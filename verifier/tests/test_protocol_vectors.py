@@ -99,8 +99,12 @@ def test_model_assignment(suite: Suite) -> None:
     assert model_digest.hex() == case["model_digest"]
     document, signer = get_bytes(case, "model_assignment"), trust.trainer_keys[0]
     statement = trust.task.digest + (2).to_bytes(8, "little") + model_digest
-    assert document[:-64] == b"1SMA\1" + statement + signer
-    digest = derive_key("onesum v2 model assignment", statement)
+    header, context = b"1SMA\1", "onesum v2 model assignment"
+    if suite is VERSION_3:
+        # The three fields of the plan are absent.
+        header, context, statement = b"1SMA\2", "onesum v3 model assignment", statement + bytes(3)
+    assert document[:-64] == header + statement + signer
+    digest = derive_key(context, statement)
     assert is_valid_signature(signer, digest, document[-64:])
 
 

@@ -2,14 +2,20 @@
 
 use std::time::Duration;
 
-use onesum_client::{CheckIn, CheckInOptions, MAX_SETTLEMENT_TIME, RequestError, Schedule};
-use onesum_protocol::ModelDigest;
-use onesum_protocol::api::CHECK_IN_PATH;
+use onesum_client::{
+    CheckIn, CheckInOptions, DeviceStore, MAX_SETTLEMENT_TIME, RequestError, Schedule,
+};
+use onesum_protocol::api::{CHECK_IN_PATH, build_reservation_path};
+use onesum_protocol::{Document, ModelDigest, Task};
 
 use crate::cursor::{Cursor, Operation};
+use crate::epochs::ExtraRequest;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
-use crate::{HttpReply, OnesumError, Participant, Step};
+use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
+
+/// The body of the latest reservation. Background HTTP stacks upload only files.
+const RESERVATION_FILE: &str = "reservation";
 
 /// A round that selects the device and leaves it enough time. Each time counts from the reply.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
@@ -30,7 +36,7 @@ pub struct Selection {
 #[uniffi::export]
 impl Participant {
     /// Starts a transfer that ends with `Selected` or `NotSelected`. `trainingTime` includes the model's
-    /// download. The request is the same for every device.
+    /// download. Only a selected device identifies itself, to reserve its upload time.
     pub fn check_in(
         &self,
         training_time: Duration,
@@ -59,7 +65,7 @@ impl Participant {
         let error = match reply.and_then(|(status, body)| {
             Schedule::parse_reply(&task, status, &body)?.subtract_age(age)
         }) {
-            Ok(schedule) => {
+            Ok(mut schedule) => {
                 if schedule.needs_confirmation
                     && let Some(step) = self.plan_confirmation(&mut cursor)
                 {
@@ -74,8 +80,15 @@ impl Participant {
                 )? {
                     return Ok(step);
                 }
-                let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
-                return Ok(check_in.into());
+                if let Some(round) = cursor.refused_round {
+                    schedule.exclude_rounds(round);
+                }
+                return match schedule.plan_participation(&*self.open_device()?, options)? {
+                    CheckIn::Selected(selection) => {
+                        self.request_reservation(cursor, &task, selection)
+                    }
+                    check_in => Ok(check_in.into()),
+                };
             }
             Err(error) => error,
         };
@@ -84,6 +97,24 @@ impl Participant {
         }
         cursor.record_error(error, retry_after)?;
         Ok(self.request_schedule(&cursor))
+    }
+
+    fn request_reservation(
+        &self,
+        mut cursor: Cursor,
+        task: &Task,
+        selection: onesum_client::Selection,
+    ) -> Result<Step> {
+        let reservation = selection.sign_reservation(task, self.open_device()?.device());
+        let path = (self.store).write_task_file(RESERVATION_FILE, &reservation.to_bytes())?;
+        cursor.extra_request = Some(ExtraRequest::Reservation(selection));
+        cursor.delay = Duration::ZERO;
+        let request = HttpRequest {
+            method: "PUT".into(),
+            body_path: Some(path.to_string_lossy().into_owned()),
+            ..self.build_request(&cursor, &build_reservation_path(selection.round))
+        };
+        Ok(Step::Send { request })
     }
 
     pub(crate) fn request_schedule(&self, cursor: &Cursor) -> Step {

@@ -169,6 +169,9 @@ pub(crate) struct Cursor {
     /// Whether the transfer has tried to confirm the open round since its last success.
     #[serde(default)]
     pub(crate) has_tried_confirmation: bool,
+    /// The latest round that has refused the reservation of this check-in.
+    #[serde(default)]
+    pub(crate) refused_round: Option<RoundNumber>,
     /// The requests for evidence about earlier attempts.
     #[serde(default, alias = "refused_outcome_request_count")]
     pub(crate) evidence_request_count: usize,
@@ -224,6 +227,7 @@ impl Cursor {
             download_id: None,
             start_time: None,
             has_tried_confirmation: false,
+            refused_round: None,
             evidence_request_count: 0,
             delay: Duration::ZERO,
             limits,

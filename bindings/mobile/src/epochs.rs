@@ -43,6 +43,8 @@ pub(crate) enum ExtraRequest {
     /// The open round, whose reply has the nonce of a confirmation.
     RoundToConfirm,
     Confirmation,
+    /// The reservation without which a check-in does not report this selection.
+    Reservation(onesum_client::Selection),
     /// The outcome of a round with an attempt.
     #[serde(alias = "refused_outcome")]
     AttemptOutcome(RoundNumber),
@@ -183,6 +185,16 @@ impl Participant {
             ExtraRequest::Schema(digest) => self.store_schema(&mut cursor, digest, reply)?,
             ExtraRequest::RoundToConfirm => return self.advance_confirmation(cursor, reply),
             ExtraRequest::Confirmation => Ok(()),
+            ExtraRequest::Reservation(selection) => match reply.and_then(|(status, body)| {
+                onesum_client::Selection::parse_reservation_reply(status, &body)
+            }) {
+                Ok(true) => return Ok(onesum_client::CheckIn::Selected(selection).into()),
+                Ok(false) => {
+                    cursor.refused_round = Some(selection.round);
+                    Ok(())
+                }
+                Err(error) => Err(error),
+            },
             ExtraRequest::Witness => {
                 if reply.is_ok_and(|(status, _)| status == 204) {
                     cursor.get_policy().record_witness_delivery();

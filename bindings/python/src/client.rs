@@ -11,7 +11,7 @@ use onesum_client::{
 };
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::TaskVersion;
-use onesum_protocol::{FIRST_TASK_NAME, ModelDigest, RoundNumber, SigningKey};
+use onesum_protocol::{FIRST_TASK_NAME, ModelDigest, RoundNumber, RoundPlan, SigningKey};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -286,33 +286,58 @@ impl Client {
     }
 
     /// Like `assign_model`, and first stores `model` durably for the devices to download.
-    #[pyo3(signature = (round_number, model, *, timeout = None))]
+    #[pyo3(signature = (round_number, model, *, target_member_count = None, duration_seconds = None, max_duration_seconds = None, timeout = None))]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "they are keyword arguments in Python"
+    )]
     fn publish_model(
         &self,
         py: Python<'_>,
         round_number: i64,
         model: &ModelFile,
+        target_member_count: Option<u32>,
+        duration_seconds: Option<u32>,
+        max_duration_seconds: Option<u32>,
         timeout: Option<f64>,
     ) -> PyResult<()> {
+        let plan = RoundPlan {
+            target_member_count,
+            duration_seconds,
+            max_duration_seconds,
+        };
         let trainer_key = self.read_trainer_key(py)?;
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         block_on_with_timeout(
             py,
             timeout,
-            client.publish_model(round, &model.0, &trainer_key),
+            client.publish_model_with_plan(round, &model.0, plan, &trainer_key),
         )
     }
 
     /// Makes a round admit only updates that were trained on `model`, and returns its digest. The
     /// round is the open one or one of the next 64. Its clock runs only from then on. It is safe to repeat.
-    #[pyo3(signature = (round_number, model, *, timeout = None))]
+    /// The round's target and durations default to the task's.
+    #[pyo3(signature = (round_number, model, *, target_member_count = None, duration_seconds = None, max_duration_seconds = None, timeout = None))]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "they are keyword arguments in Python"
+    )]
     fn assign_model(
         &self,
         py: Python<'_>,
         round_number: i64,
         model: Option<&Bound<'_, PyAny>>,
+        target_member_count: Option<u32>,
+        duration_seconds: Option<u32>,
+        max_duration_seconds: Option<u32>,
         timeout: Option<f64>,
     ) -> PyResult<Option<String>> {
+        let plan = RoundPlan {
+            target_member_count,
+            duration_seconds,
+            max_duration_seconds,
+        };
         let trainer_key = self.read_trainer_key(py)?;
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         let digest = resolve_model(model)?;
@@ -321,7 +346,7 @@ impl Client {
         block_on_with_timeout(
             py,
             timeout,
-            client.assign_model(round, digest, &trainer_key),
+            client.assign_model_with_plan(round, digest, plan, &trainer_key),
         )?;
         Ok(format_model(digest))
     }

@@ -53,7 +53,7 @@ impl LocalCluster {
     #[pyo3(signature = (
         dimension_or_schema, /, *, round_seconds = None, value_bits = None, max_clients = None,
         min_member_count = None, norm_bound = None, has_models = None,
-        selection_rate = None, aggregator_count = None, retained_rounds = None, tls = false,
+        selection_rate = None, aggregator_count = None, retained_rounds = None, target_member_count = None, max_round_seconds = None, tls = false,
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -67,6 +67,8 @@ impl LocalCluster {
         selection_rate: Option<f64>,
         aggregator_count: Option<usize>,
         retained_rounds: Option<u64>,
+        target_member_count: Option<u32>,
+        max_round_seconds: Option<u32>,
         tls: bool,
     ) -> PyResult<Self> {
         let py = dimension_or_schema.py();
@@ -83,6 +85,8 @@ impl LocalCluster {
             selection_rate: selection_rate.unwrap_or(defaults.selection_rate),
             aggregator_count: aggregator_count.unwrap_or(defaults.aggregator_count),
             retained_rounds: retained_rounds.unwrap_or(defaults.retained_rounds),
+            target_member_count,
+            max_round_seconds,
             tls,
             ..defaults
         };

@@ -1,5 +1,6 @@
 //! `onesum configure`: changes the settings in the cluster map.
 
+use onesum_protocol::RoundPlan;
 use onesum_storage::{ClusterMap, StoreId, TaskSettings};
 
 use crate::VerifiedLedger;
@@ -12,6 +13,10 @@ pub struct ConfigurationChange {
     pub round_seconds: Option<u32>,
     /// How many of the latest rounds keep their results. An expired result stays expired.
     pub retained_rounds: Option<u64>,
+    /// The members that a round selects devices for. 0 removes the target.
+    pub target_member_count: Option<u32>,
+    /// The longest duration of a round that is extended for too few members. 0 restores the default.
+    pub max_round_seconds: Option<u32>,
     /// All client URLs at which nodes may use the etcd ledger, as the map spells them.
     pub ledger_endpoints: Option<Vec<String>>,
     /// Stores that join the archive. They get its blobs from the next repair.
@@ -31,6 +36,25 @@ impl VerifiedLedger<'_> {
                 return Err(AdminError::OwnEndpointDropped(dropped.clone()));
             }
         }
+        let changes_plan = [
+            change.round_seconds,
+            change.target_member_count,
+            change.max_round_seconds,
+        ] != [None; 3];
+        // The map's own check names a zero duration.
+        if changes_plan && change.round_seconds != Some(0) {
+            let head = self.read_head().await?;
+            let plan = RoundPlan {
+                target_member_count: replace_option(None, change.target_member_count),
+                duration_seconds: change.round_seconds.or(Some(head.settings.round_seconds)),
+                max_duration_seconds: replace_option(
+                    head.settings.max_round_seconds,
+                    change.max_round_seconds,
+                ),
+            };
+            let limits = head.trust.task.for_round(head.open_round()).parameters();
+            plan.validate(limits.min_member_count, limits.max_clients)?;
+        }
         let apply_settings = |map: &mut ClusterMap| {
             let task = match &self.admin.record {
                 None => &mut map.task,
@@ -38,14 +62,20 @@ impl VerifiedLedger<'_> {
                     (map.created_tasks.entry(record.compute_id().0.0)).or_insert(TaskSettings {
                         round_seconds: record.round_settings.round_seconds,
                         retained_rounds: record.round_settings.retained_rounds,
+                        target_member_count: record.round_settings.target_member_count,
+                        max_round_seconds: record.round_settings.max_round_seconds,
                     })
                 }
             };
             task.round_seconds = change.round_seconds.unwrap_or(task.round_seconds);
             task.retained_rounds = change.retained_rounds.unwrap_or(task.retained_rounds);
+            task.target_member_count =
+                replace_option(task.target_member_count, change.target_member_count);
+            task.max_round_seconds =
+                replace_option(task.max_round_seconds, change.max_round_seconds);
         };
         let apply_change = |map: &mut ClusterMap| {
-            if change.round_seconds.is_some() || change.retained_rounds.is_some() {
+            if changes_plan || change.retained_rounds.is_some() {
                 apply_settings(map);
             }
             if let Some(endpoints) = &change.ledger_endpoints {
@@ -64,4 +94,9 @@ impl VerifiedLedger<'_> {
     pub async fn read_settings(&self) -> Result<onesum_protocol::RoundSettings> {
         Ok(self.read_head().await?.settings)
     }
+}
+
+/// Returns `change` if there is one, where 0 means `None`.
+fn replace_option(current: Option<u32>, change: Option<u32>) -> Option<u32> {
+    change.or(current).filter(|&value| value > 0)
 }

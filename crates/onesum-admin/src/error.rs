@@ -17,6 +17,9 @@ pub(crate) type Result<T, E = AdminError> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum AdminError {
+    /// The settings of a round contradict each other, or the task.
+    #[error(transparent)]
+    RoundPlan(#[from] onesum_protocol::PlanError),
     #[error("no task has the name or id {0:?}; `onesum task list` shows the tasks")]
     UnknownTask(String),
     #[error("the task {0:?} is retired, and has no round left")]

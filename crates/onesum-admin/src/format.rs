@@ -123,6 +123,8 @@ impl Admin {
             task: TaskSettings {
                 round_seconds: plan.round_seconds,
                 retained_rounds: plan.retained_rounds,
+                target_member_count: plan.target_member_count,
+                max_round_seconds: plan.max_round_seconds,
             },
         };
         map.validate()?;

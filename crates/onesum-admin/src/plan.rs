@@ -17,6 +17,10 @@ pub struct StoragePlan {
     pub round_seconds: u32,
     /// How many of the latest rounds keep their sum and member list.
     pub retained_rounds: u64,
+    /// The members that a round selects devices for, and with which it closes early.
+    pub target_member_count: Option<u32>,
+    /// The longest duration of a round that is extended for too few members.
+    pub max_round_seconds: Option<u32>,
     /// The owners' request for the genesis, which the first aggregator completes.
     #[serde(serialize_with = "encode_request", deserialize_with = "decode_request")]
     pub genesis: LinkRequest,

@@ -62,6 +62,7 @@ mod recovery;
 mod registry;
 mod replica_probe;
 mod request_error;
+mod reservations;
 mod results;
 mod retirement;
 mod round;

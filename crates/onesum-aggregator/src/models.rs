@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
+use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, RoundPlan, Signed, Trust};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView};
 use onesum_state::recovery::LedgerMarks;
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
@@ -55,6 +55,7 @@ impl Models {
         let is_open = round >= head.open_round();
         let stored = head.find_model(round).or(is_open.then_some(model));
         self.check_model(round, model, stored).await?;
+        check_plan(&head, &signed.statement)?;
         if !head.retention.is_expired(round) {
             self.files
                 .store_file(
@@ -108,6 +109,12 @@ impl Models {
             .round;
         self.check_ledger().await?;
         let head = apply_storage_timeout(self.view.refresh()).await??;
+        let limits = head.trust.task.for_round(round).parameters();
+        (signed
+            .statement
+            .plan
+            .validate(limits.min_member_count, limits.max_clients))
+        .map_err(|error| RequestError::new(ErrorCode::BadRequest, error))?;
         let open_round = head.open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(
@@ -120,10 +127,11 @@ impl Models {
 
     async fn commit_assignment(&self, assignment: &ModelAssignment) -> RequestResult<()> {
         let (round, model) = (assignment.round, assignment.model_digest);
-        let stored = apply_storage_timeout(self.get_or_set_model(round, model)).await??;
+        let stored = apply_storage_timeout(self.get_or_set_model(assignment)).await??;
         self.check_model(round, model, stored).await?;
         // The view never goes back, so its head has the model or the round's outcome.
         let head = self.view.wait_for(|_| true).await;
+        check_plan(&head, assignment)?;
         Ok((self.readiness.apply_timeout(self.marks.persist_head(&head))).await??)
     }
 
@@ -153,11 +161,8 @@ impl Models {
     /// round closed without one, or has its outcome.
     ///
     /// A round with members keeps their model, also if they joined before the task had models.
-    async fn get_or_set_model(
-        &self,
-        round: RoundNumber,
-        model: ModelDigest,
-    ) -> Result<Option<ModelDigest>> {
+    async fn get_or_set_model(&self, assignment: &ModelAssignment) -> Result<Option<ModelDigest>> {
+        let (round, model, plan) = (assignment.round, assignment.model_digest, assignment.plan);
         if (self.view.get_log(round)).is_ok_and(|log| log.count_members() > 0) {
             // The log can be newer than the head.
             let head = self.view.refresh().await?;
@@ -165,12 +170,28 @@ impl Models {
         }
         let mut head = self.view.wait_for(|_| true).await;
         while round >= head.open_round() && !head.models.contains_key(&round) {
-            let put = Head::put_model(head.require_open_round(), round, model);
+            let mut put = Head::put_model(head.require_open_round(), round, model);
+            if plan != RoundPlan::default() && head.find_plan(round).is_none() {
+                put = Head::put_plan(put, round, plan);
+            }
             let _read_back = self.ledger.commit(put).await?;
             head = self.view.refresh().await?;
         }
         Ok(head.find_model(round))
     }
+}
+
+/// Fails if `assignment` would change the plan of an unfinished round that has its model.
+fn check_plan(head: &Head, assignment: &ModelAssignment) -> RequestResult<()> {
+    let (round, plan) = (assignment.round, assignment.plan);
+    let stored = head.find_plan(round).unwrap_or_default();
+    if head.find_model(round).is_none() || [stored, RoundPlan::default()].contains(&plan) {
+        return Ok(());
+    }
+    let detail = format!(
+        "round {round} already has its model, and another target_member_count, duration_seconds or max_duration_seconds; assign these to a later round"
+    );
+    Err(RequestError::new(ErrorCode::ModelConflict, detail))
 }
 
 /// `stored` is the model of `round`, or `None` if the round closed without one.

@@ -1,6 +1,6 @@
 //! One start of one task: the state that its parts share, and what each part gets of that.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -39,6 +39,7 @@ use crate::node::{NodeContext, TaskContext};
 use crate::readiness::Readiness;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, Reconciler, WitnessChecker};
 use crate::replica_probe::ReplicaProbe;
+use crate::reservations::Reserver;
 use crate::results::{Archive, Downloads, RefusalReader, RowReader};
 use crate::retirement::RetirementFollower;
 use crate::round::{RoundTimer, Scheduler, UploadLosses};
@@ -65,6 +66,7 @@ pub(crate) struct TaskRuntime {
     pub watermarks: Arc<Watermarks>,
     pub archive: Arc<Archive>,
     timer: Arc<RoundTimer>,
+    reserver: OnceLock<Arc<Reserver>>,
     member_history: Arc<MemberHistory>,
 }
 
@@ -122,6 +124,7 @@ impl TaskRuntime {
             )
             .into(),
             timer: Arc::default(),
+            reserver: OnceLock::new(),
             member_history: Arc::default(),
             checkpoints: CheckpointStore::new(task.blobs.stores().clone()),
             node,
@@ -241,14 +244,6 @@ impl TaskRuntime {
             pins: Default::default(),
             detached_reads: Default::default(),
         };
-        let check_ins = CheckIns {
-            has_models: self.task.has_models,
-            wall_clock: self.node.wall_clock.clone(),
-            view: self.view.clone(),
-            readiness: self.build_readiness(),
-            timer: self.timer.clone(),
-            announcements: self.announcements.clone(),
-        };
         let models = Models {
             archive: self.archive.clone(),
             files: ModelFiles::new(self.task.blobs.clone(), self.view.clone()),
@@ -267,7 +262,7 @@ impl TaskRuntime {
         };
         let handlers = Handlers {
             submissions,
-            check_ins,
+            reserver: self.get_reserver(),
             models,
             refusals,
             downloads,
@@ -311,6 +306,7 @@ impl TaskRuntime {
         vec![
             self.build_follower().run().err_into().boxed(),
             self.build_scheduler().run().boxed(),
+            self.get_reserver().release_holds().boxed(),
             self.build_announcer().run().boxed(),
             self.build_committer().run().boxed(),
             self.clone().run_watermark_writers().boxed(),
@@ -558,6 +554,25 @@ impl TaskRuntime {
             view: self.view.clone(),
             failures: self.task.failures.clone(),
         }
+    }
+
+    fn get_reserver(&self) -> Arc<Reserver> {
+        let build_reserver = || Reserver {
+            process: self.process,
+            check_ins: CheckIns {
+                has_models: self.task.has_models,
+                wall_clock: self.node.wall_clock.clone(),
+                view: self.view.clone(),
+                readiness: self.build_readiness(),
+                timer: self.timer.clone(),
+                announcements: self.announcements.clone(),
+            },
+            ledger: self.task.ledger.clone(),
+            revocations: self.node.revocations.clone(),
+            failures: self.task.failures.clone(),
+            rounds: Default::default(),
+        };
+        Arc::clone(self.reserver.get_or_init(|| build_reserver().into()))
     }
 
     fn build_scheduler(&self) -> Scheduler {

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::api::{CHECK_IN_PATH, build_model_file_path, compute_max_model_size};
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_protocol::api::{
+    CHECK_IN_PATH, build_model_file_path, build_reservation_path, compute_max_model_size,
+};
+use onesum_protocol::{Document, ModelDigest, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_tensors::ModelFile;
 use tokio::time::sleep;
@@ -22,8 +24,11 @@ const MAX_UPLOAD_SLEEP: Duration = Duration::from_secs(60);
 const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Tells the device its next round, or when to check in again. The request is the same for every
-    /// device, and goes to the download URLs if there are any. While results wait after a reboot of the
+    /// Tells the device its next round, or when to check in again. The first request is the same for every
+    /// device, and goes to the download URLs if there are any. A selected device then reserves its upload
+    /// time at an aggregator.
+    ///
+    /// While results wait after a reboot of the
     /// replicas' hosts, the device also confirms the open round. After a round with an upload, it also fetches
     /// the [`Evidence`](crate::Evidence) for a refund.
     pub async fn check_in(
@@ -45,7 +50,25 @@ impl Client {
         }
         // The reply may have made the client fetch an epoch, which then need not be fetched again.
         client.record_progress(None).await?;
-        run_blocking(move || schedule.plan_participation(&*store, &options)).await
+        loop {
+            let (offered, reader) = (schedule.clone(), Arc::clone(&store));
+            let check_in =
+                run_blocking(move || offered.plan_participation(&*reader, &options)).await?;
+            let CheckIn::Selected(selection) = check_in else {
+                return Ok(check_in);
+            };
+            let reservation =
+                selection.sign_reservation(&client.get_latest_trust().task, store.device());
+            let (path, body) = (
+                build_reservation_path(selection.round),
+                reservation.to_bytes(),
+            );
+            let aggregators = client.begin_operation().await?;
+            if (aggregators.put(&path, body.into(), Selection::parse_reservation_reply)).await? {
+                return Ok(check_in);
+            }
+            schedule.exclude_rounds(selection.round);
+        }
     }
 
     /// Fetches the coming rounds and their models from an aggregator, past any cache.

@@ -7,8 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use onesum_protocol::api::{CHECK_IN_MAX_AGE, CheckInReply};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, ModelDigest, RoundNumber, Task};
+use onesum_protocol::api::{CHECK_IN_MAX_AGE, CheckInReply, ErrorCode};
+use onesum_protocol::{
+    DESCRIPTOR_LOOKAHEAD, Device, DeviceId, Digest, ModelDigest, Reservation, RoundNumber, Task,
+    UploadWindow,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::open_round::{
     DEFAULT_UPLINK_BYTES_PER_SECOND, SETUP_TIME, convert_milliseconds, estimate_preparation_time,
@@ -55,7 +59,7 @@ pub enum CheckIn {
 }
 
 /// A round that selects the device and leaves it enough time. Each time counts from the check-in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     /// The round.
     pub round: RoundNumber,
@@ -66,8 +70,40 @@ pub struct Selection {
     pub opens_in: Duration,
     /// The time to the start of the upload. It leaves room for a second one.
     pub upload_in: Duration,
-    /// The time to the deadline.
+    /// The time to the deadline. A round that has its target closes once the reserved uploads are over.
     pub deadline_in: Duration,
+    /// The round's intake time at the start of the upload.
+    pub upload_offset: Duration,
+    /// How long the round must stay open after that start.
+    pub upload_window: Duration,
+}
+
+impl Selection {
+    /// Returns the body of `PUT BASE/rounds/ROUND/reservation`. The selection counts only once
+    /// [`Self::parse_reservation_reply`] has confirmed it.
+    pub fn sign_reservation(&self, task: &Task, device: &Device) -> Reservation {
+        Reservation::sign(task, self.round, self.into(), device)
+    }
+
+    /// Returns whether the reservation is granted. Otherwise plan again after [`Schedule::exclude_rounds`].
+    pub fn parse_reservation_reply(status: u16, body: &[u8]) -> Result<bool, RequestError> {
+        match check_status(status, body) {
+            _ if status == 204 => Ok(true),
+            Err(error) if error.code() == Some(ErrorCode::ReservationRefused) => Ok(false),
+            Err(error) => Err(error),
+            Ok(_) => Err(RequestError::UnexpectedStatus(status)),
+        }
+    }
+}
+
+impl From<&Selection> for UploadWindow {
+    fn from(selection: &Selection) -> Self {
+        Self {
+            start_in_ms: selection.upload_in.as_millis() as u64,
+            start_offset_ms: selection.upload_offset.as_millis() as u64,
+            length_ms: selection.upload_window.as_millis() as u64,
+        }
+    }
 }
 
 /// The coming rounds, as every device is told.
@@ -83,6 +119,8 @@ pub struct Schedule {
     pub needs_confirmation: bool,
     /// Never empty.
     rounds: Vec<ScheduledRound>,
+    /// The intake time of the open round.
+    elapsed: Duration,
     has_models: bool,
     task: Task,
 }
@@ -96,7 +134,10 @@ pub struct ScheduledRound {
     pub opens_in: Duration,
     /// The time to the deadline.
     pub deadline_in: Duration,
+    max_deadline_in: Duration,
     selection_seed: Digest,
+    /// The part of the task's selection that the round needs.
+    threshold_ppm: u32,
 }
 
 impl Schedule {
@@ -119,11 +160,14 @@ impl Schedule {
             round: upcoming.round,
             opens_in: convert_milliseconds(upcoming.opens_in_ms),
             deadline_in: convert_milliseconds(upcoming.deadline_in_ms),
+            max_deadline_in: convert_milliseconds(upcoming.max_deadline_in_ms),
             selection_seed: upcoming.selection_seed,
+            threshold_ppm: upcoming.selection_ppm,
         });
         Ok(Self {
             rounds: rounds.collect(),
             round_duration: convert_milliseconds(reply.round_duration_ms),
+            elapsed: convert_milliseconds(reply.elapsed_ms),
             pending_round: reply.pending_round,
             models: reply.models,
             needs_confirmation: reply.needs_confirmation,
@@ -141,8 +185,19 @@ impl Schedule {
         for round in &mut self.rounds {
             round.opens_in = round.opens_in.saturating_sub(age);
             round.deadline_in = round.deadline_in.saturating_sub(age);
+            round.max_deadline_in = round.max_deadline_in.saturating_sub(age);
         }
+        self.elapsed += age;
         Ok(self)
+    }
+
+    /// Keeps [`Self::plan_participation`] from choosing `last_round` or an earlier one.
+    pub fn exclude_rounds(&mut self, last_round: RoundNumber) {
+        (self
+            .rounds
+            .iter_mut()
+            .filter(|scheduled| scheduled.round <= last_round))
+        .for_each(|scheduled| scheduled.threshold_ppm = 0);
     }
 
     /// The open round, and then each later one that the enclave has announced.
@@ -171,6 +226,8 @@ impl Schedule {
 
     /// Finds the first round that selects the device, has no attempt of it, and leaves the time to
     /// train and then to upload twice. The times are random, so that a fleet spreads its load.
+    ///
+    /// The round can close before a selection's upload unless it is [reserved](Selection::sign_reservation).
     pub fn plan_participation(
         &self,
         store: &dyn DeviceStore,
@@ -181,10 +238,21 @@ impl Schedule {
         for scheduled in &self.rounds {
             let round = scheduled.round;
             let earliest = scheduled.opens_in.max(training_time);
-            let latest = scheduled.deadline_in.saturating_sub(reserve);
-            if earliest >= latest
-                || self.is_selected(round, store.device().id()) != Some(true)
-                || history.has_attempt_in(self.task.for_round(round).digest(), round)
+            // A round that has been lengthened fills as fast as any other. One that must be extended
+            // for this device takes less time to spread its uploads.
+            let latest = [
+                (scheduled.deadline_in, self.round_duration),
+                (scheduled.max_deadline_in, self.round_duration / 4),
+            ]
+            .map(|(deadline_in, spread)| deadline_in.saturating_sub(reserve).min(earliest + spread))
+            .into_iter()
+            .find(|&latest| earliest < latest);
+            let Some(latest) = latest else {
+                continue;
+            };
+            let (task, seed) = (self.task.for_round(round), &scheduled.selection_seed.0);
+            if !task.is_selected_at(scheduled.threshold_ppm, seed, store.device().id())
+                || history.has_attempt_in(task.digest(), round)
                 || !store.is_round_separated(&self.task, round)?
             {
                 continue;
@@ -197,31 +265,35 @@ impl Schedule {
                 }
                 None => ModelDigest::NONE,
             };
+            let upload_in = rand::random_range(earliest..=latest);
             return Ok(CheckIn::Selected(Selection {
                 round,
                 announced_model,
                 opens_in: scheduled.opens_in,
-                // A round that an early close has lengthened then fills as fast as any other.
-                upload_in: rand::random_range(
-                    earliest..=latest.min(earliest + self.round_duration),
-                ),
-                deadline_in: scheduled.deadline_in,
+                upload_in,
+                deadline_in: scheduled.deadline_in.max(upload_in + reserve),
+                upload_offset: self.get_elapsed(round) + upload_in - scheduled.opens_in,
+                upload_window: reserve,
             }));
         }
         let delay = self.draw_selection_wait(training_time);
         Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)))
     }
 
-    /// Returns the time to the upload of an earlier `selection`. It keeps its distance from the deadline,
+    /// Returns the time to the upload of an earlier `selection`. It keeps its distance from the opening,
     /// so a cohort stays spread over a round that has moved. It is zero once the round has closed.
     pub fn compute_upload_delay(&self, selection: &Selection) -> Duration {
-        let lead_time = selection.deadline_in.saturating_sub(selection.upload_in);
+        let offset = (selection.upload_offset).saturating_sub(self.get_elapsed(selection.round));
         match (self.find_round(selection.round), self.rounds.last()) {
-            (Some(round), _) => (round.deadline_in.saturating_sub(lead_time)).max(round.opens_in),
+            (Some(round), _) => round.opens_in + offset,
             // This node has yet to load the round's announcement.
             (None, Some(last)) if last.round < selection.round => last.deadline_in,
             _ => Duration::ZERO,
         }
+    }
+
+    fn get_elapsed(&self, round: RoundNumber) -> Duration {
+        self.elapsed * u32::from(round == self.open_round())
     }
 
     fn find_round(&self, round: RoundNumber) -> Option<&ScheduledRound> {

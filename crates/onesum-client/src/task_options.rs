@@ -28,6 +28,8 @@ pub struct TaskOptions {
     pub arm: Option<onesum_protocol::Arm>,
     pub round_seconds: Option<u32>,
     pub retained_rounds: Option<u64>,
+    pub target_member_count: Option<u32>,
+    pub max_round_seconds: Option<u32>,
 }
 
 impl TaskOptions {
@@ -62,7 +64,12 @@ impl TaskOptions {
         latest: &TaskSpec,
         default_trainers: &[PublicKey],
     ) -> Result<TaskSpec, TaskOptionsError> {
-        if self.round_seconds.is_some() || self.retained_rounds.is_some() {
+        let plan = [
+            self.round_seconds,
+            self.target_member_count,
+            self.max_round_seconds,
+        ];
+        if plan != [None; 3] || self.retained_rounds.is_some() {
             return Err(TaskOptionsError::RoundSettings);
         }
         let mut spec = self.apply_to(latest.clone(), default_trainers)?;
@@ -77,6 +84,9 @@ impl TaskOptions {
     pub fn select_round_settings(&self, mut defaults: RoundSettings) -> RoundSettings {
         defaults.round_seconds = self.round_seconds.unwrap_or(defaults.round_seconds);
         defaults.retained_rounds = self.retained_rounds.unwrap_or(defaults.retained_rounds);
+        // The first task's target need not suit another.
+        defaults.target_member_count = self.target_member_count;
+        defaults.max_round_seconds = self.max_round_seconds;
         defaults
     }
 

@@ -5,7 +5,9 @@ use onesum_protocol::api::{
     ASSIGNMENT_HEADER, ErrorCode, build_model_file_path, build_model_path, compute_max_model_size,
     encode_base64,
 };
-use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey};
+use onesum_protocol::{
+    Document, ModelAssignment, ModelDigest, RoundNumber, RoundPlan, Signed, SigningKey,
+};
 use onesum_tensors::{ModelFile, check_model_file};
 
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
@@ -19,6 +21,17 @@ impl Client {
         model: &ModelFile,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
+        (self.publish_model_with_plan(round, model, RoundPlan::default(), trainer_key)).await
+    }
+
+    /// Like [`Self::publish_model`], and sets the round's target member count and duration.
+    pub async fn publish_model_with_plan(
+        &self,
+        round: RoundNumber,
+        model: &ModelFile,
+        plan: RoundPlan,
+        trainer_key: &SigningKey,
+    ) -> Result<(), ClientError> {
         let trust = self.fetch_round_trust(round).await?;
         let (file, max_size) = (model.as_bytes(), compute_max_model_size(&trust.task));
         if file.len() > max_size {
@@ -26,7 +39,7 @@ impl Client {
             return Err(ClientError::ModelTooLarge { size, max_size });
         }
         check_model_file(&trust, &file[..])?;
-        (self.assign_unless_in_gap(round, model.digest(), Some(file), trainer_key)).await
+        (self.assign_unless_in_gap(round, model.digest(), plan, Some(file), trainer_key)).await
     }
 
     /// Makes `round` admit only updates that were trained on `model_digest`, and lets its clock run. It
@@ -41,17 +54,30 @@ impl Client {
         model_digest: ModelDigest,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        (self.assign_unless_in_gap(round, model_digest, None, trainer_key)).await
+        (self.assign_model_with_plan(round, model_digest, RoundPlan::default(), trainer_key)).await
+    }
+
+    /// Like [`Self::assign_model`], and sets the round's target member count and duration. Those cannot
+    /// change once the round has its model.
+    pub async fn assign_model_with_plan(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+        plan: RoundPlan,
+        trainer_key: &SigningKey,
+    ) -> Result<(), ClientError> {
+        (self.assign_unless_in_gap(round, model_digest, plan, None, trainer_key)).await
     }
 
     async fn assign_unless_in_gap(
         &self,
         round: RoundNumber,
         model_digest: ModelDigest,
+        plan: RoundPlan,
         file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
-        let sending = self.send_assignment(round, model_digest, file, trainer_key);
+        let sending = self.send_assignment(round, model_digest, plan, file, trainer_key);
         self.record_gap(sending.await).await
     }
 
@@ -59,6 +85,7 @@ impl Client {
         &self,
         round: RoundNumber,
         model_digest: ModelDigest,
+        plan: RoundPlan,
         file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
@@ -69,6 +96,7 @@ impl Client {
             task_digest: self.trust.task.id().0,
             round,
             model_digest,
+            plan,
         };
         let assignment = Signed::sign(statement, trainer_key);
         assignment

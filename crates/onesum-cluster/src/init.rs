@@ -65,6 +65,10 @@ pub struct InitOptions {
     pub commit_interval_ms: u64,
     /// How many of the latest rounds keep their sum and member list.
     pub retained_rounds: u64,
+    /// The members that a round selects devices for, and with which it closes early.
+    pub target_member_count: Option<u32>,
+    /// The longest duration of a round that is extended for too few members.
+    pub max_round_seconds: Option<u32>,
     /// The first of each host's consecutive ports.
     pub base_port: u16,
     /// Whether the public API uses TLS. Links between nodes always do.
@@ -113,6 +117,8 @@ impl InitOptions {
         round_seconds: 180,
         commit_interval_ms: DEFAULT_COMMIT_INTERVAL_MS,
         retained_rounds: DEFAULT_RETAINED_ROUNDS,
+        target_member_count: None,
+        max_round_seconds: None,
         base_port: 7400,
         tls: false,
         aggregator_count: 3,
@@ -399,6 +405,13 @@ fn choose_aggregator_settings(
             )));
         }
     }
+    let plan = onesum_protocol::RoundPlan {
+        target_member_count: options.target_member_count,
+        duration_seconds: Some(options.round_seconds),
+        max_duration_seconds: options.max_round_seconds,
+    };
+    (plan.validate(options.min_member_count, options.max_clients))
+        .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
     let staging = StagingLimits {
         memory_bytes: options.staging_memory_bytes,
         resident_bytes: options.staging_resident_bytes,
@@ -424,6 +437,8 @@ fn choose_aggregator_settings(
         round_seconds: options.round_seconds,
         commit_interval_ms: options.commit_interval_ms,
         retained_rounds: options.retained_rounds,
+        target_member_count: options.target_member_count,
+        max_round_seconds: options.max_round_seconds,
         memory_budget_bytes: options.memory_budget_bytes,
         key_prefix: None,
         staging,

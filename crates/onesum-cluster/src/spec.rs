@@ -27,6 +27,8 @@ pub(crate) struct AggregatorSettings {
     pub round_seconds: u32,
     pub commit_interval_ms: u64,
     pub retained_rounds: u64,
+    pub target_member_count: Option<u32>,
+    pub max_round_seconds: Option<u32>,
     pub memory_budget_bytes: Option<u64>,
     /// The operator sets it after changing the aggregators' `ledger.key_prefix`.
     pub key_prefix: Option<String>,

@@ -26,6 +26,8 @@ pub(crate) fn build_storage_plan(
     Ok(StoragePlan {
         round_seconds: spec.aggregator.round_seconds,
         retained_rounds: spec.aggregator.retained_rounds,
+        target_member_count: spec.aggregator.target_member_count,
+        max_round_seconds: spec.aggregator.max_round_seconds,
         genesis: genesis.clone(),
         stores: plan_stores(&spec.topology)?,
     })

@@ -56,6 +56,8 @@ impl InitOptions {
                 let settings = TaskSettings {
                     round_seconds: initial.round_seconds,
                     retained_rounds: initial.retained_rounds,
+                    target_member_count: initial.target_member_count,
+                    max_round_seconds: initial.max_round_seconds,
                 };
                 (settings, SettingsSource::DeploymentFile { reason })
             }
@@ -73,6 +75,8 @@ impl InitOptions {
             has_models: trust.has_models,
             round_seconds: settings.round_seconds,
             retained_rounds: settings.retained_rounds,
+            target_member_count: settings.target_member_count,
+            max_round_seconds: settings.max_round_seconds,
             commit_interval_ms: node_settings.map_or(initial.commit_interval_ms, |node| {
                 node.commit_interval_ms
                     .unwrap_or(DEFAULT_COMMIT_INTERVAL_MS)
@@ -122,6 +126,8 @@ impl Deployment {
                 retained_rounds: node
                     .retained_rounds
                     .unwrap_or(InitOptions::DEFAULT.retained_rounds),
+                target_member_count: None,
+                max_round_seconds: None,
             };
             return Ok((settings, SettingsSource::NodeConfig));
         }

@@ -9,10 +9,7 @@ use onesum_protocol::{
 use crate::{CommandError, LogState, SeedShare, TaskState, VerifiedState};
 
 /// The first task has the settings of the cluster map.
-const UNUSED_SETTINGS: RoundSettings = RoundSettings {
-    round_seconds: 1,
-    retained_rounds: 1,
-};
+const UNUSED_SETTINGS: RoundSettings = RoundSettings::new(1, 1);
 
 /// What the log knows about a task that a delegate created or reshaped.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,6 +166,8 @@ impl LogState {
             let reason = "round_seconds and retained_rounds must be at least 1";
             return Err(TaskChangeError::InvalidSpec(reason.into()));
         }
+        (round_settings.validate(spec.min_member_count, spec.max_clients))
+            .map_err(|error| TaskChangeError::InvalidSpec(error.to_string()))?;
         if spec.version != 1 {
             return Err(TaskChangeError::OtherVersion { version: 0 });
         }

@@ -112,6 +112,8 @@ impl MapSources<'_> {
     fn select_task_settings(&self, recorded_retention: u64) -> Result<TaskSettings> {
         let retentions = self.configs.iter().map(|config| config.retained_rounds);
         Ok(TaskSettings {
+            target_member_count: None,
+            max_round_seconds: None,
             round_seconds: self.require_equal("round_seconds", |config| config.round_seconds)?,
             retained_rounds: retentions.fold(recorded_retention, u64::max),
         })

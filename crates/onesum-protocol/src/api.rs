@@ -95,6 +95,11 @@ pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
     format!("/rounds/{round}/updates/{device_id}")
 }
 
+/// `PUT` takes a [`Reservation`](crate::Reservation). The reply is 204 once the round stays open for it.
+pub fn build_reservation_path(round: RoundNumber) -> String {
+    format!("/rounds/{round}/reservation")
+}
+
 /// `PUT` sets the round's model with a signed [`ModelAssignment`](crate::ModelAssignment).
 pub fn build_model_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/model")
@@ -204,6 +209,8 @@ pub struct CheckInReply {
     pub has_models: bool,
     /// The usual length of a round.
     pub round_duration_ms: u64,
+    /// The intake time of the open round so far.
+    pub elapsed_ms: u64,
     /// The first round without an outcome.
     pub pending_round: RoundNumber,
     /// The model of each round from `pending_round` on that has one.
@@ -222,10 +229,14 @@ pub struct UpcomingRound {
     pub round: RoundNumber,
     /// That of the round's [`Descriptor`](crate::Descriptor).
     pub selection_seed: Digest,
+    /// The selection rate that the round needs. It can only lower the task's.
+    pub selection_ppm: u32,
     /// The time to the opening, or 0 for the open round.
     pub opens_in_ms: u64,
     /// The time to the deadline.
     pub deadline_in_ms: u64,
+    /// How far a reservation may move the deadline, since the round has too few members.
+    pub max_deadline_in_ms: u64,
 }
 
 /// One aggregator's unsigned view of the service.
@@ -556,6 +567,8 @@ pub enum ErrorCode {
     RoundClosed,
     /// Final: the round reached `max_clients` without this device.
     RoundFull,
+    /// Final: the round needs no further device, or ends before the upload. Plan for a later round.
+    ReservationRefused,
     /// The round has no outcome yet.
     OutcomePending,
     /// The round was aborted, so it has no sum.
@@ -620,6 +633,7 @@ impl ErrorCode {
             | Self::StaleRoundKeys
             | Self::WrongModel
             | Self::ModelConflict
+            | Self::ReservationRefused
             | Self::StaleRequest
             | Self::TaskConflict
             | Self::UntrustedReceiptKey => (409, false),

@@ -57,17 +57,29 @@ impl DeviceConfirmation {
 
     /// Returns the signer, if it is enrolled and has signed for the epoch `task`.
     pub fn verify(&self, task: &Task) -> Result<DeviceId, EntryError> {
-        let enrolment = self.credential.enrolment;
         let statement = ConfirmationStatement {
             task_id: task.id(),
             epoch_digest: task.epoch_digest(),
             nonce: self.nonce,
-            device_id: enrolment.device_id,
+            device_id: self.credential.enrolment.device_id,
         };
-        if !task.accepts_credential(&self.credential) {
+        task.verify_device_signature(&self.credential, &statement, &self.signature)
+    }
+}
+
+impl Task {
+    /// Returns the id in `credential`, if this task accepts it and its key has signed `statement`.
+    pub(crate) fn verify_device_signature(
+        &self,
+        credential: &Credential,
+        statement: &impl Hashable,
+        signature: &Signature,
+    ) -> Result<DeviceId, EntryError> {
+        let enrolment = credential.enrolment;
+        if !self.accepts_credential(credential) {
             return Err(EntryError::InvalidCredential);
         }
-        (enrolment.device_key.verify(&statement, &self.signature))
+        (enrolment.device_key.verify(statement, signature))
             .map_err(|_| EntryError::InvalidSignature)?;
         if enrolment.device_key.has_weak_encoding() {
             return Err(EntryError::WeakDeviceKey);

@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::define_byte_string;
-use crate::{Digest, Document, Hashable, RoundNumber, SignatureError, Signed, Trust};
+use crate::{Digest, Document, Hashable, RoundNumber, RoundPlan, SignatureError, Signed, Trust};
 
 const MODEL_CONTEXT: &str = "onesum v2 model";
 
@@ -46,15 +46,18 @@ pub struct ModelAssignment {
     pub round: RoundNumber,
     /// The digest that every entry of the round must sign.
     pub model_digest: ModelDigest,
+    /// The round's size and duration.
+    pub plan: RoundPlan,
 }
 
 impl Hashable for ModelAssignment {
-    const CONTEXT: &'static str = "onesum v2 model assignment";
+    const CONTEXT: &'static str = "onesum v3 model assignment";
 }
 
 impl Document for Signed<ModelAssignment> {
     const NAME: &'static str = "model assignment";
     const MAGIC: [u8; 4] = *b"1SMA";
+    const VERSION: u8 = 2;
 }
 
 impl Signed<ModelAssignment> {

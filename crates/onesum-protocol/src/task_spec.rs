@@ -162,14 +162,20 @@ pub struct RoundSettings {
     pub round_seconds: u32,
     /// How many of the latest rounds keep their sum and member list. It is at least 1.
     pub retained_rounds: u64,
+    /// The members that a round selects devices for, and with which it closes early.
+    pub target_member_count: Option<u32>,
+    /// The longest duration of a round that is extended for too few members.
+    pub max_round_seconds: Option<u32>,
 }
 
 impl RoundSettings {
-    /// Returns the settings that a cluster map can give.
+    /// Returns settings without a target, and with the default extensions.
     pub const fn new(round_seconds: u32, retained_rounds: u64) -> Self {
         Self {
             round_seconds,
             retained_rounds,
+            target_member_count: None,
+            max_round_seconds: None,
         }
     }
 }

@@ -261,6 +261,7 @@ impl Fixture {
             task_digest: self.trust.task.digest(),
             round,
             model_digest,
+            plan: Default::default(),
         };
         Signed::sign(assignment, &self.trainer_key)
     }

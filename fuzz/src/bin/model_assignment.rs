@@ -9,7 +9,7 @@ use onesum_fuzz::vectors::{FIXTURES, VECTORS, decode_hex};
 use onesum_protocol::{ModelAssignment, Signed};
 
 static SEED: LazyLock<Vec<u8>> =
-    LazyLock::new(|| decode_hex(&VECTORS[1]["round"]["model_assignment"]));
+    LazyLock::new(|| decode_hex(&VECTORS[2]["round"]["model_assignment"]));
 
 onesum_fuzz::define_target!([SEED.clone()], check_input);
 

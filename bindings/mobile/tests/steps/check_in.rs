@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use onesum_mobile::{HttpReply, Step};
+use onesum_mobile::{HttpReply, Selection, Step};
 use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
-use onesum_protocol::{Digest, ModelDigest};
+use onesum_protocol::{Digest, Document, ModelDigest, Reservation};
 
 use crate::support::{ROUND, announce_round, build_reply, expect_request};
 use crate::{App, assert_error, build_problem};
@@ -19,6 +19,7 @@ pub fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
         task_digest: app.fixture.trust.task.digest(),
         has_models: true,
         round_duration_ms: 600_000,
+        elapsed_ms: 0,
         pending_round: ROUND,
         models: model.map(|model| (ROUND, model)).into_iter().collect(),
         rounds: vec![UpcomingRound {
@@ -26,9 +27,41 @@ pub fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
             selection_seed: Digest::default(),
             opens_in_ms: 0,
             deadline_in_ms: 600_000,
+            max_deadline_in_ms: 600_000,
+            selection_ppm: onesum_protocol::SELECT_ALL_PPM,
         }],
     };
     serde_json::to_vec(&reply).unwrap()
+}
+
+/// Grants the reservation that `step` requests, which must not go to a cache.
+pub fn grant_reservation(app: &App, step: Step) -> Selection {
+    let request = expect_request(Ok::<_, onesum_mobile::OnesumError>(step));
+    assert!(request.url.ends_with("/reservation") && !request.url.starts_with(CACHE_URL));
+    let body = std::fs::read(request.body_path.as_ref().unwrap()).unwrap();
+    let reservation = Reservation::from_bytes(&body).unwrap();
+    reservation.verify(&app.fixture.trust.task, ROUND).unwrap();
+    match app.reply(&request, build_reply(204, Vec::new())) {
+        Ok(Step::Selected { selection }) => selection,
+        _ => panic!("the reservation was granted"),
+    }
+}
+
+#[test]
+fn refused_reservation_selects_no_round_and_a_failed_one_is_repeated() {
+    let app = App::create();
+    let send_schedule = |step| {
+        let schedule = build_schedule(&app, Some(ModelDigest::hash_model(FILE)));
+        app.reply(&expect_request(step), build_reply(200, schedule))
+    };
+    let check_in = || {
+        expect_request(send_schedule(
+            app.launch().check_in(Duration::ZERO, 1_250_000),
+        ))
+    };
+    let step = app.reply(&check_in(), build_problem(ErrorCode::ReservationRefused));
+    assert!(matches!(send_schedule(step), Ok(Step::NotSelected { .. })));
+    grant_reservation(&app, send_schedule(app.fail(&check_in())).unwrap());
 }
 
 #[test]
@@ -45,9 +78,7 @@ fn wrong_model_from_a_cache_is_discarded_and_an_aggregator_serves_the_right_one(
         app.launch().handle_reply(&request.id, reply).unwrap()
     };
     assert!(matches!(check_in(None), Step::NotSelected { .. }));
-    let Step::Selected { selection } = check_in(Some(digest)) else {
-        panic!("the round has its model");
-    };
+    let selection = grant_reservation(&app, check_in(Some(digest)));
     assert!(selection.upload_in >= Duration::from_secs(300));
 
     let mut request = expect_request(app.launch().download_model(selection.clone()));
@@ -131,9 +162,7 @@ fn age_of_a_reply_is_subtracted_and_a_stale_check_in_goes_to_an_aggregator() {
             age,
         )
     };
-    let Ok(Step::Selected { selection }) = check_in("2") else {
-        panic!("the reply is fresh");
-    };
+    let selection = grant_reservation(&app, check_in("2").unwrap());
     assert_eq!(selection.deadline_in, Duration::from_secs(598));
     for age in ["3", "99999999999999999999999"] {
         assert!(!expect_request(check_in(age)).url.starts_with(CACHE_URL));

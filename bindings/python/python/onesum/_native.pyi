@@ -335,10 +335,24 @@ class Client:
     ) -> ModelFile: ...
     def wait_for_upload_time(self, check_in: CheckIn, *, timeout: float | None = None) -> None: ...
     def publish_model(
-        self, round_number: int, model: ModelFile, *, timeout: float | None = None
+        self,
+        round_number: int,
+        model: ModelFile,
+        *,
+        target_member_count: int | None = None,
+        duration_seconds: int | None = None,
+        max_duration_seconds: int | None = None,
+        timeout: float | None = None,
     ) -> None: ...
     def assign_model(
-        self, round_number: int, model: _Model, *, timeout: float | None = None
+        self,
+        round_number: int,
+        model: _Model,
+        *,
+        target_member_count: int | None = None,
+        duration_seconds: int | None = None,
+        max_duration_seconds: int | None = None,
+        timeout: float | None = None,
     ) -> str | None: ...
     def submit(
         self,
@@ -558,6 +572,8 @@ class LocalCluster:
         selection_rate: float | None = None,
         aggregator_count: int | None = None,
         retained_rounds: int | None = None,
+        target_member_count: int | None = None,
+        max_round_seconds: int | None = None,
         tls: bool = False,
     ) -> Self: ...
     @property

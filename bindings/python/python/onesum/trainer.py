@@ -39,7 +39,8 @@ class Trainer:
 
     It may be killed at any time. A trainer on the same `state_directory` continues the lineage,
     ignores `initial_model`, and keeps the recorded `optimizer` and `settings` unless it gets others.
-    The mean of round N is first in the model of round N + `lead_round_count`.
+    The mean of round N is first in the model of round N + `lead_round_count`. Each round's
+    target and durations default to the task's.
     """
 
     def __init__(
@@ -52,6 +53,9 @@ class Trainer:
         optimizer: Optimizer | None = None,
         settings: str | None = None,
         lead_round_count: int = 3,
+        target_member_count: int | None = None,
+        duration_seconds: int | None = None,
+        max_duration_seconds: int | None = None,
     ) -> None:
         if not 1 <= lead_round_count <= _MAX_LEAD_ROUND_COUNT:
             raise ValueError(
@@ -67,6 +71,11 @@ class Trainer:
             trust = client.trust
         self._client, self._lead_round_count = client, lead_round_count
         self._schema_digest = schema.digest
+        self._round_plan = {
+            "target_member_count": target_member_count,
+            "duration_seconds": duration_seconds,
+            "max_duration_seconds": max_duration_seconds,
+        }
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
 
     @property
@@ -137,7 +146,7 @@ class Trainer:
             if coming_number not in schedule.model_digests and self._has_own_schema(coming_number):
                 # The schedule may be out of date. The round's outcome names its model.
                 with suppress(ModelConflictError, RoundClosedError):
-                    client.publish_model(coming_number, self.model)
+                    client.publish_model(coming_number, self.model, **self._round_plan)
         if isinstance(client, Simulation):
             return self._lineage.record_simulated_round(number, *client._finish_round())
         return self._lineage.record_round(client, number, _SCHEDULE_INTERVAL_SECONDS)

@@ -39,6 +39,8 @@ pub fn build_plan() -> StoragePlan {
         is_archive: index < 3,
     };
     StoragePlan {
+        target_member_count: None,
+        max_round_seconds: None,
         round_seconds: 60,
         retained_rounds: 100,
         genesis: TestReplicas::without_genesis(4, |parameters| parameters.dimension = 1)

@@ -1,16 +1,20 @@
-//! The one request of a device that has no round yet.
+//! The requests of a device that has no round yet.
 
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, put};
 use onesum_protocol::api::{CHECK_IN_MAX_AGE, CHECK_IN_PATH};
+use onesum_protocol::{Document, Reservation};
 
-use crate::check_in::CheckIns;
+use super::reply::{RoundPath, read_request_body, reject_request};
 use crate::request_error::RequestResult;
+use crate::reservations::Reserver;
 
 const HEADERS: [(axum::http::HeaderName, &str); 2] = [
     (CONTENT_TYPE, "application/json"),
@@ -22,12 +26,27 @@ const HEADERS: [(axum::http::HeaderName, &str); 2] = [
 ];
 const _: () = assert!(CHECK_IN_MAX_AGE.as_secs() == 1);
 
-pub(super) fn build_routes(check_ins: CheckIns) -> Router {
+/// More than a reservation has.
+const MAX_RESERVATION_BYTES: usize = 256;
+
+pub(super) fn build_routes(reserver: Arc<Reserver>) -> Router {
     Router::new()
         .route(CHECK_IN_PATH, get(get_check_in))
-        .with_state(Arc::new(check_ins))
+        .route("/rounds/{round}/reservation", put(put_reservation))
+        .with_state(reserver)
 }
 
-async fn get_check_in(State(check_ins): State<Arc<CheckIns>>) -> RequestResult<impl IntoResponse> {
-    Ok((HEADERS, check_ins.encode_reply()?))
+async fn get_check_in(State(reserver): State<Arc<Reserver>>) -> RequestResult<impl IntoResponse> {
+    Ok((HEADERS, reserver.check_ins.encode_reply()?))
+}
+
+async fn put_reservation(
+    State(reserver): State<Arc<Reserver>>,
+    RoundPath(round): RoundPath,
+    body: Body,
+) -> RequestResult<StatusCode> {
+    let body = read_request_body(body, MAX_RESERVATION_BYTES).await?;
+    let reservation = Reservation::from_bytes(&body).map_err(reject_request)?;
+    reserver.reserve(round, &reservation).await?;
+    Ok(StatusCode::NO_CONTENT)
 }

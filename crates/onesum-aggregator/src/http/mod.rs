@@ -17,10 +17,10 @@ use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
 
 use crate::catalogue::CatalogueRequests;
-use crate::check_in::CheckIns;
 use crate::ingest::Submissions;
 use crate::models::Models;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
+use crate::reservations::Reserver;
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
 pub(crate) use reply::{ErrorReplies, reject_route, reject_stopped_task, split_task_path};
@@ -28,7 +28,7 @@ pub(crate) use reply::{ErrorReplies, reject_route, reject_stopped_task, split_ta
 /// The parts that answer requests.
 pub(crate) struct Handlers {
     pub submissions: Submissions,
-    pub check_ins: CheckIns,
+    pub reserver: Arc<Reserver>,
     pub models: Models,
     pub refusals: RefusalReader,
     pub downloads: Downloads,
@@ -47,7 +47,7 @@ pub(crate) fn build_router(
 ) -> Router {
     let view = handlers.downloads.view.clone();
     let task_routes = updates::build_routes(handlers.submissions)
-        .merge(check_in::build_routes(handlers.check_ins))
+        .merge(check_in::build_routes(handlers.reserver))
         .merge(training::build_routes(handlers.models, handlers.refusals))
         .merge(results::build_routes(handlers.downloads))
         .merge(epochs::build_routes(

@@ -3,6 +3,8 @@
 //! A round that opens after its grid point starts with that lag as its intake time, up to a fifth of
 //! its duration. The wall clock decides nothing else, so a wrong one costs a round at most that fifth.
 
+use std::time::Duration;
+
 use onesum_state::ledger::Clock;
 
 /// The largest part of a round's duration that has elapsed when it opens.
@@ -27,21 +29,15 @@ pub(super) fn compute_head_start_ms(phase_ms: u64, duration_ms: u64, unix_time_m
     lag_ms.min(duration_ms / MAX_HEAD_START_DIVISOR)
 }
 
-/// Estimates how long each round after that of `clock` takes uploads, if that one closes at
-/// `deadline_unix_time_ms`. A round that has to wait for its model takes longer.
-pub(crate) fn estimate_intake_times_ms(
-    clock: &Clock,
-    duration_ms: u64,
-    mut deadline_unix_time_ms: u64,
-) -> impl Iterator<Item = u64> {
+/// Estimates how long a round of `duration` that follows that of `clock` takes uploads, if it opens at
+/// `unix_time_ms`. A round that has to wait for its model takes longer.
+pub(super) fn estimate_intake_time_ms(clock: &Clock, duration: Duration, unix_time_ms: u64) -> u64 {
+    let duration_ms = duration.as_millis() as u64;
     let phase_ms = (clock.grid_phase_ms).filter(|_| clock.duration_ms == duration_ms);
-    std::iter::repeat_with(move || {
-        let head_start_ms = phase_ms.map_or(0, |phase_ms| {
-            compute_head_start_ms(phase_ms, duration_ms, deadline_unix_time_ms)
-        });
-        deadline_unix_time_ms += duration_ms - head_start_ms;
-        duration_ms - head_start_ms
-    })
+    duration_ms
+        - phase_ms.map_or(0, |phase_ms| {
+            compute_head_start_ms(phase_ms, duration_ms, unix_time_ms)
+        })
 }
 
 fn subtract_modulo(minuend: u64, subtrahend: u64, modulus: u64) -> u64 {

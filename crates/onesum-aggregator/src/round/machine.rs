@@ -10,6 +10,7 @@ use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
 use onesum_state::ledger::{Clock, NodeRecord, ProcessId, compute_deadline_ms, find_last_loss_ms};
 use tokio::time::Instant;
 
+use super::cohort::Cohort;
 use super::grid::{compute_head_start_ms, compute_phase_ms};
 use super::intake_time::{IntakeTime, ObservationTime};
 use super::lease::{LeaseObserver, LeaseState};
@@ -21,6 +22,17 @@ pub(super) const FLUSH_TIMEOUT_MS: u64 = 600;
 /// so it gets the first chance to close and then finalize.
 const FOLLOWER_CLOSE_DELAY_MS: u64 = FLUSH_TIMEOUT_MS + 500;
 
+/// The shortest time from a round's target to its early close.
+const MIN_CLOSING_MS: u64 = 2_000;
+
+/// 5 Mbit/s, which is half of what a client assumes.
+const CLOSING_UPLINK_BYTES_PER_MS: u64 = 625;
+
+/// Returns how long an early close waits for the uploads that have begun without a reservation.
+pub(crate) fn compute_closing_time_ms(upload_size: usize) -> u64 {
+    MIN_CLOSING_MS + upload_size as u64 / CLOSING_UPLINK_BYTES_PER_MS
+}
+
 /// The ledger and this node at one time.
 pub(super) struct Observation<'a> {
     pub now: Instant,
@@ -30,11 +42,14 @@ pub(super) struct Observation<'a> {
     pub unix_time_ms: u64,
     pub round: RoundNumber,
     pub clock: Clock,
-    /// The duration of the next round.
+    /// The task's duration of a round.
     pub round_duration: Duration,
+    /// The durations in the trainer's plans of this round and of the next.
+    pub planned_durations: [Option<Duration>; 2],
+    /// The earliest deadline that the reservations permit.
+    pub hold_ms: u64,
     pub nodes: &'a BTreeMap<String, NodeRecord>,
-    pub member_count: u32,
-    pub min_member_count: u32,
+    pub cohort: Cohort,
     pub upload_size: usize,
     /// The member count of the latest outcome.
     pub last_member_count: u32,
@@ -139,7 +154,7 @@ impl RoundMachine {
         self.has_taken_uploads = Some(has_taken_uploads || is_taking_uploads);
         let has_loss = observation.has_lost_upload
             || (was_interrupted && has_taken_uploads && observation.has_devices());
-        if has_loss && observation.is_underfilled() && !is_awaiting_model {
+        if has_loss && observation.cohort.is_underfilled() && !is_awaiting_model {
             // Whole seconds, so that a stream of losses costs one write a second.
             self.last_loss = Some((round, elapsed_ms - elapsed_ms % 1_000));
         }
@@ -208,6 +223,13 @@ impl RoundMachine {
             tick_count: observation.clock.tick_count.wrapping_add(tick_count),
             ..observation.clock
         };
+        if let (false, Some(duration)) =
+            (clock.has_planned_duration, observation.planned_durations[0])
+        {
+            clock.duration_ms = duration.as_millis() as u64;
+            (clock.has_planned_duration, clock.grid_phase_ms) = (true, None);
+            return Some(ClockWrite::Update(clock));
+        }
         // A wait for the model is no outage, so the grid begins anew where the intake does.
         if observation.is_awaiting_model {
             clock.grid_phase_ms = None;
@@ -222,7 +244,7 @@ impl RoundMachine {
             LeaseState::Abandoned => clock.restart_ms = Some(observation.clock.elapsed_ms),
             _ => {}
         }
-        if observation.is_underfilled() {
+        if observation.cohort.is_underfilled() {
             clock.underfilled_ms = elapsed_ms;
             // A node that fails just before the deadline cannot report its loss.
             if has_flush_timed_out && observation.is_missing_flush_new(&clock, recorded_deadline_ms)
@@ -240,9 +262,27 @@ impl RoundMachine {
                 observation.round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD;
             clock.duration_ms =
                 recorded_deadline_ms.saturating_add(recorded_deadline_ms.min(max_extension_ms));
+            clock.early_deadline_ms = None;
+            return Some(ClockWrite::Update(clock));
+        }
+        let cohort = &observation.cohort;
+        let early_deadline_ms = elapsed_ms + compute_closing_time_ms(observation.upload_size);
+        if cohort.has_reached_target()
+            && !observation.must_stay_open
+            && clock.early_deadline_ms.is_none()
+            && early_deadline_ms < recorded_deadline_ms
+        {
+            clock.early_deadline_ms = Some(early_deadline_ms);
             return Some(ClockWrite::Update(clock));
         }
         if overdue_ms.is_some() && (is_flushed || has_flush_timed_out) {
+            if cohort.is_underfilled()
+                && recorded_deadline_ms < cohort.max_duration_ms
+                && cohort.should_extend(recorded_deadline_ms)
+            {
+                clock.extension = Some(cohort.build_extension(recorded_deadline_ms));
+                return Some(ClockWrite::Update(clock));
+            }
             return Some(ClockWrite::Close(
                 self.build_next_clock(observation, &clock),
             ));
@@ -252,14 +292,22 @@ impl RoundMachine {
 
     /// Returns the clock of the round that opens when that of `clock` closes.
     fn build_next_clock(&self, observation: &Observation, clock: &Clock) -> Clock {
-        let next = Clock::start(observation.round_duration);
-        let grid_phase_ms = (clock.grid_phase_ms)
-            .filter(|_| next.duration_ms == clock.duration_ms && !observation.will_await_model);
+        let planned_duration = observation.planned_durations[1];
+        let next = Clock::start(planned_duration.unwrap_or(observation.round_duration));
+        let grid_phase_ms = (clock.grid_phase_ms).filter(|_| {
+            next.duration_ms == clock.duration_ms
+                && clock.elapsed_ms >= clock.duration_ms
+                && !observation.will_await_model
+        });
+        let elapsed_ms = grid_phase_ms.map_or(0, |phase_ms| {
+            compute_head_start_ms(phase_ms, next.duration_ms, observation.unix_time_ms)
+        });
         Clock {
-            elapsed_ms: grid_phase_ms.map_or(0, |phase_ms| {
-                compute_head_start_ms(phase_ms, next.duration_ms, observation.unix_time_ms)
-            }),
+            elapsed_ms,
             grid_phase_ms,
+            start_ms: clock.start_ms + clock.elapsed_ms - elapsed_ms,
+            has_planned_duration: planned_duration.is_some(),
+            supply: observation.cohort.measure_supply(clock.elapsed_ms),
             leader: clock.leader,
             tick_count: clock.tick_count,
             ..next
@@ -270,16 +318,13 @@ impl RoundMachine {
 impl Observation<'_> {
     fn compute_deadline_ms(&self, clock: &Clock) -> u64 {
         compute_deadline_ms(self.round, clock, self.nodes.values(), self.upload_size)
-    }
-
-    fn is_underfilled(&self) -> bool {
-        self.member_count < self.min_member_count
+            .max(self.hold_ms)
     }
 
     /// Whether devices may be uploading, so that an interruption or a takeover counts as a loss.
     fn has_devices(&self) -> bool {
         !self.is_awaiting_model
-            && (self.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT)
+            && (self.cohort.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT)
     }
 
     /// A node that is gone for good must extend a round only once. So a missing flush counts if it

@@ -9,6 +9,7 @@ use onesum_state::ledger::{Clock, NodeRecord, ProcessId, RETURN_MS, compute_dead
 use rand::prelude::*;
 use tokio::time::Instant;
 
+use super::cohort::Cohort;
 use super::machine::{Availability, ClockWrite, Observation, RoundMachine, Writes};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -85,8 +86,9 @@ impl Simulation {
             clock: self.clock,
             round_duration: self.round_duration,
             nodes: &self.records,
-            member_count,
-            min_member_count: self.min_member_count,
+            planned_durations: [None; 2],
+            hold_ms: 0,
+            cohort: Cohort::without_plan(member_count, self.min_member_count),
             upload_size: self.upload_size,
             last_member_count: self.last_member_count,
             must_stay_open: false,

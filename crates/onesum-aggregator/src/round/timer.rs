@@ -37,10 +37,17 @@ impl RoundTimer {
         timeout(CLOSE_TIMEOUT, intake).await.ok()
     }
 
+    /// Returns the most intake time that any node can have counted in the open round.
+    pub fn estimate_max_elapsed_ms(&self, head: &Head) -> u64 {
+        (self.0.lock()).estimate_max_elapsed_ms(
+            Instant::now(),
+            head.open_round(),
+            &head.clock.value,
+        )
+    }
+
     fn estimate_min_intake_ms(&self, head: &Head) -> u64 {
-        let (round, clock) = (head.open_round(), &head.clock.value);
-        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
-        get_deadline_ms(head).saturating_sub(elapsed_ms)
+        get_deadline_ms(head).saturating_sub(self.estimate_max_elapsed_ms(head))
     }
 
     pub(super) fn estimate_elapsed_ms(&self, head: &Head) -> u64 {

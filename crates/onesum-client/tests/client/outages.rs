@@ -33,6 +33,7 @@ fn serve_schedule(mock: &Mock) {
         task_digest: mock.fixture.trust.task.digest(),
         has_models: false,
         round_duration_ms: 600_000,
+        elapsed_ms: 0,
         pending_round: RoundNumber::FIRST,
         models: Default::default(),
         rounds: vec![UpcomingRound {
@@ -40,6 +41,8 @@ fn serve_schedule(mock: &Mock) {
             selection_seed: Digest::default(),
             opens_in_ms: 0,
             deadline_in_ms: 10_000,
+            max_deadline_in_ms: 10_000,
+            selection_ppm: onesum_protocol::SELECT_ALL_PPM,
         }],
     };
     let body = serde_json::to_vec(&reply).unwrap();

@@ -7,9 +7,9 @@ use onesum_client::{
     CheckIn, CheckInOptions, ClientError, MemoryDevice, RequestError, Schedule, Selection,
     prepare_upload,
 };
-use onesum_protocol::api::{CheckInReply, UpcomingRound};
+use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, ModelDigest, RoundNumber};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, ModelDigest, RoundNumber, SELECT_ALL_PPM};
 
 use crate::mock::{Fault, Mock};
 
@@ -56,6 +56,8 @@ impl Service {
             selection_seed: Digest::hash_bytes(&round.0.to_le_bytes()),
             opens_in_ms: get_delay_ms(round),
             deadline_in_ms: get_delay_ms(round.next()),
+            max_deadline_in_ms: get_delay_ms(round.next()),
+            selection_ppm: SELECT_ALL_PPM,
         };
         let last_model_round = find_open_round(time.saturating_sub(Duration::from_secs(5)));
         CheckInReply {
@@ -64,6 +66,7 @@ impl Service {
             task_digest: self.fixture.trust.task.digest(),
             has_models: true,
             round_duration_ms: ROUND_DURATION.as_millis() as u64,
+            elapsed_ms: (time - get_opening(open_round)).as_millis() as u64,
             pending_round: open_round,
             models: (open_round.0..=last_model_round.0 + self.lead_round_count)
                 .map(|round| (RoundNumber(round), ModelDigest([round as u8; 32])))
@@ -199,7 +202,7 @@ fn extreme_values_in_a_reply_cause_no_panic_and_no_endless_wait() {
         training_time: Duration::ZERO,
         uplink_bytes_per_second: u64::MAX,
     };
-    for bits in 0..32 {
+    for bits in 0..128 {
         let select_value = |bit: u32| u64::MAX * (bits >> bit & 1);
         let mut reply = service.build_reply(Duration::ZERO);
         reply.round_duration_ms = select_value(0);
@@ -207,6 +210,7 @@ fn extreme_values_in_a_reply_cause_no_panic_and_no_endless_wait() {
         reply.rounds[0].round = RoundNumber(select_value(1));
         reply.rounds[0].opens_in_ms = select_value(2);
         reply.rounds[0].deadline_in_ms = select_value(3);
+        (reply.rounds[0].max_deadline_in_ms, reply.elapsed_ms) = (select_value(5), select_value(6));
         reply.models = [(RoundNumber(select_value(4)), ModelDigest::NONE)].into();
         let schedule = service.parse_reply(&reply).unwrap();
         schedule.find_round_without_model();
@@ -279,4 +283,55 @@ fn uploads_to_a_lengthened_round_start_within_one_usual_length() {
         assert_eq!(selection.round, RoundNumber::FIRST);
         assert!(selection.upload_in <= options.training_time + ROUND_DURATION);
     }
+}
+
+#[test]
+fn a_threshold_only_removes_devices_from_the_cohort() {
+    let service = Service::new(500_000, 2);
+    let options = CheckInOptions {
+        training_time: Duration::ZERO,
+        ..service.build_options()
+    };
+    let list_selected = |selection_ppm| {
+        let mut reply = service.build_reply(Duration::ZERO);
+        reply.rounds.truncate(1);
+        reply.rounds[0].selection_ppm = selection_ppm;
+        let schedule = service.parse_reply(&reply).unwrap();
+        Vec::from_iter((0..400).filter(|&index| {
+            let device = MemoryDevice::new(service.fixture.derive_device(index));
+            matches!(
+                schedule.plan_participation(&device, &options),
+                Ok(CheckIn::Selected(_))
+            )
+        }))
+    };
+    let (cohort, lowered) = (list_selected(500_000), list_selected(100_000));
+    assert!((160..240).contains(&cohort.len()) && (16..64).contains(&lowered.len()));
+    assert!(lowered.iter().all(|index| cohort.contains(index)));
+    assert_eq!(list_selected(u32::MAX), cohort);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_reservation_leads_to_the_next_round() {
+    let service = Service::new(1_000_000, 2);
+    let mock = Mock::with_fixture(Service::new(1_000_000, 2).fixture);
+    let reply = serde_json::to_vec(&service.build_reply(Duration::ZERO)).unwrap();
+    mock.inject_always("/check-in", Fault::Answer(200, reply));
+    let refusal = Fault::Reject(ErrorCode::ReservationRefused, None);
+    mock.inject_always("/rounds/1/reservation", refusal);
+    let options = CheckInOptions {
+        training_time: Duration::ZERO,
+        ..CheckInOptions::default()
+    };
+    let check_in = (mock
+        .build_cached_client()
+        .check_in(mock.build_device(), &options))
+    .await;
+    assert!(matches!(check_in, Ok(CheckIn::Selected(selection)) if selection.round.0 == 2));
+    assert_eq!(mock.count_requests("/reservation"), 2);
+    assert_eq!(
+        mock.count_requests("node9"),
+        1,
+        "the cache gets no device id"
+    );
 }

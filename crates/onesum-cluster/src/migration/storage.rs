@@ -59,6 +59,8 @@ impl StorageStep {
         Some(StoragePlan {
             round_seconds: settings.round_seconds,
             retained_rounds: settings.retained_rounds,
+            target_member_count: settings.target_member_count,
+            max_round_seconds: settings.max_round_seconds,
             genesis: genesis.clone(),
             stores: stores.iter().map(plan_store).collect(),
         })

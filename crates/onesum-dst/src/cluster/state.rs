@@ -163,6 +163,8 @@ impl Cluster {
         let plan = StoragePlan {
             round_seconds: self.plan.round_duration.as_secs() as u32,
             retained_rounds: DEFAULT_RETAINED_ROUNDS,
+            target_member_count: None,
+            max_round_seconds: None,
             stores: (0..self.plan.store_count).map(plan_store).collect(),
             genesis: self.genesis.clone(),
         };

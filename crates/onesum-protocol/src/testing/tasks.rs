@@ -12,6 +12,8 @@ impl Fixture {
     pub const ROUND_SETTINGS: RoundSettings = RoundSettings {
         round_seconds: 3_600,
         retained_rounds: 480,
+        target_member_count: None,
+        max_round_seconds: None,
     };
 
     /// Signs the next policy, in which the signer of [`Self::sign_task_request`] may create any task.

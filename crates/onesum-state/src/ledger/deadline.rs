@@ -1,7 +1,7 @@
 //! The whole policy for the deadline, as a pure function of ledger records.
 //!
-//! Each fact only grows during a round, and so does the deadline: time that was announced to a
-//! device is never taken back. All times are milliseconds of intake time.
+//! Each fact only grows during a round, and so does the deadline until the round has its target. Time
+//! that a device has reserved is never taken back. All times are milliseconds of intake time.
 
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub fn get_deadline_ms(head: &Head) -> u64 {
         head.nodes.values(),
         head.upload_size,
     )
+    .max(head.compute_hold_ms())
 }
 
 /// Returns how far ahead a check-in may announce any time, while the open round has `remaining_ms`.
@@ -52,6 +53,7 @@ pub fn compute_duration_after_close(head: &Head, round_duration: Duration) -> Du
 }
 
 /// Computes the deadline of `round`, whose clock is `clock` and whose uploads have `upload_size` bytes.
+/// Its reservations can hold it open for longer.
 pub fn compute_deadline_ms<'a>(
     round: RoundNumber,
     clock: &Clock,
@@ -80,10 +82,10 @@ pub fn compute_deadline_ms<'a>(
         duration_ms.saturating_mul(1 + extension_count)
     });
 
-    let deadline_ms = [after_restart, after_loss]
-        .into_iter()
-        .flatten()
-        .fold(duration_ms, u64::max);
+    let extended_ms = clock.extension.unwrap_or_default().deadline_ms;
+    let planned_ms = (duration_ms.max(extended_ms)).max(after_loss.unwrap_or(0));
+    let deadline_ms =
+        (clock.early_deadline_ms.unwrap_or(planned_ms)).max(after_restart.unwrap_or(0));
 
     // A restart of all nodes may be a rollback, which only a device's witness reveals. So devices get
     // time to return even at the limits above, but a crash loop adds that time only once.

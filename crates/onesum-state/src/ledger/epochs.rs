@@ -196,6 +196,8 @@ impl Head {
         }
         let transaction = (transaction.delete(keys::ROLLBACK).delete(keys::LAST_ROUND))
             .delete_prefix(keys::MODEL_PREFIX)
+            .delete_prefix(keys::PLAN_PREFIX)
+            .delete_prefix(keys::RESERVATION_PREFIX)
             .delete_prefix(keys::NODE_PREFIX);
         self.put_first_round(transaction, task)
     }

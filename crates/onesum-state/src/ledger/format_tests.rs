@@ -7,6 +7,7 @@ use super::decisions::DecisionVersion;
 use super::links::LinkRecord;
 use super::records::*;
 use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
+use super::reservations::{PlanRecord, Reservations};
 use super::retention::Retention;
 
 #[test]
@@ -20,6 +21,8 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<Batch>(),
         fingerprint_layout::<CoveredPrefix>(),
         fingerprint_layout::<RoundModel>(),
+        fingerprint_layout::<PlanRecord>(),
+        fingerprint_layout::<Reservations>(),
         fingerprint_layout::<Lineage>(),
         fingerprint_layout::<DecisionVersion>(),
         fingerprint_layout::<DecisionClock>(),
@@ -39,6 +42,8 @@ fn no_format_changes_without_its_version() {
             "batch record 3: afb20bed",
             "coverage record 1: d9f08d18",
             "model record 1: 18f8d967",
+            "plan record 1: 0",
+            "reservation record 1: 0",
             "lineage record 3: 0b8e5794",
             "decision version 1: 25725bca",
             "decision clock 1: 82909d23",

@@ -19,12 +19,13 @@ use super::records::{
     Clock, Duty, LastRound, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
 };
 use super::replica_records::UnconfirmedStart;
+use super::reservations::{PlanRecord, Reservations};
 use super::retention::Retention;
 use super::settings::select_settings;
 use super::versioned::{Versioned, decode_map};
 use crate::error::{Result, StateError};
 
-/// How many records of lost rounds and models an outcome deletes. A restore can leave more, which
+/// How many records of finished rounds an outcome deletes. A restore can leave more, which
 /// the next outcomes delete.
 const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
 
@@ -61,6 +62,10 @@ pub struct Head {
     pub lost_rounds: BTreeSet<RoundNumber>,
     /// The models that the trainer assigned to unfinished rounds. None of them changes.
     pub models: BTreeMap<RoundNumber, Versioned<RoundModel>>,
+    /// The trainer's plans of unfinished rounds. None of them changes, and a restore can lose them.
+    pub plans: BTreeMap<RoundNumber, Versioned<PlanRecord>>,
+    /// The reservations of unfinished rounds.
+    pub reservations: BTreeMap<RoundNumber, Versioned<Reservations>>,
     /// The certificate of the latest finished round.
     pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
     /// The version of the latest revocation or reinstatement.
@@ -130,9 +135,6 @@ impl Head {
         let task = &links.trust.task;
         let nodes = list_under(keys::NODE_PREFIX)
             .map(|(name, record)| Ok((name.to_owned(), Versioned::decode(record)?.value)));
-        let models = list_under(keys::MODEL_PREFIX)
-            .filter_map(|(round, record)| Some((round.parse().ok()?, record)))
-            .map(|(round, record)| Ok((round, Versioned::decode(record)?)));
         let leases = (Duty::ALL.into_iter())
             .filter_map(|duty| Some((duty, find(keys::get_lease_key(duty))?)))
             .map(|(duty, record)| Ok((duty, Versioned::decode(record)?)));
@@ -159,7 +161,9 @@ impl Head {
             lost_rounds: list_under(keys::LOST_PREFIX)
                 .filter_map(|(round, _)| round.parse().ok())
                 .collect(),
-            models: models.collect::<Result<_>>()?,
+            models: decode_by_round(list_under(keys::MODEL_PREFIX))?,
+            plans: decode_by_round(list_under(keys::PLAN_PREFIX))?,
+            reservations: decode_by_round(list_under(keys::RESERVATION_PREFIX))?,
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocation_fence: find(keys::REVOCATION_FENCE).map(|record| record.version),
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
@@ -346,8 +350,13 @@ impl Head {
 
     /// Builds the transaction that closes every round before `open_round`. This one write is the
     /// deadline: it makes every later batch of those rounds fail. A retired task closes all its rounds.
-    pub fn build_close(&self, open_round: RoundNumber, clock: Clock) -> Transaction {
+    pub fn build_close(&self, open_round: RoundNumber, mut clock: Clock) -> Transaction {
         let open_round = (self.last_round).map_or(open_round, |last| open_round.max(last.next()));
+        // Only the scheduler continues the clock itself.
+        if clock.leader.is_none() {
+            let closed = &self.clock.value;
+            (clock.start_ms, clock.supply) = (closed.start_ms + closed.elapsed_ms, closed.supply);
+        }
         put_schedule(
             self.require_open_round(),
             Schedule {
@@ -391,9 +400,23 @@ impl Head {
                     .range(..=last_round)
                     .map(|(&round, _)| keys::build_model_key(round)),
             )
+            .chain((self.plans.range(..=last_round)).map(|(&round, _)| keys::build_plan_key(round)))
+            .chain(
+                (self.reservations.range(..=last_round))
+                    .map(|(&round, _)| keys::build_reservation_key(round)),
+            )
             .take(MAX_DELETIONS_PER_OUTCOME)
             .fold(transaction, Transaction::delete)
     }
+}
+
+/// Decodes `records`, whose names are round numbers.
+fn decode_by_round<'a, T: Document>(
+    records: impl Iterator<Item = (&'a str, &'a Record)>,
+) -> Result<BTreeMap<RoundNumber, Versioned<T>>> {
+    (records.filter_map(|(round, record)| Some((round.parse().ok()?, record))))
+        .map(|(round, record)| Ok((round, Versioned::decode(record)?)))
+        .collect()
 }
 
 pub(crate) fn require_unchanged<T>(

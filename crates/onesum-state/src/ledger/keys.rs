@@ -18,7 +18,9 @@
 //! | `head/map` | the cluster map | by commands, and again after a restore has lost it |
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
+//! | `head/plans/N` | `PlanRecord` | once, for the trainer |
 //! | `head/replicas/unconfirmed` | `UnconfirmedStart` | after a reboot of the replicas' hosts; deleted once their states are confirmed |
+//! | `head/reservations/N` | `Reservations` | by each node, before it grants more than its share covers |
 //! | `head/retention` | `Retention` | with each change of the map, and after a restore has lowered the boundary |
 //! | `head/revocation-fence` | empty | after a series of revocations; every batch requires its version |
 //! | `head/revocations` | empty | with every change under `revoked/` |
@@ -38,7 +40,7 @@
 //! | `rounds/N/abort` | empty | by the operator |
 //! | `uncounted-merge` | empty | by `onesum restore`, until the devices that it changes count as a command |
 //!
-//! The transaction that records a round's outcome deletes `head/lost/N`, `head/models/N` and the
+//! The transaction that records a round's outcome deletes its records under `head/` and the
 //! leases. Maintenance then deletes `rounds/N/`, or else the next outcome does.
 
 use onesum_protocol::{DeviceId, Digest, RoundNumber};
@@ -85,6 +87,8 @@ pub(crate) const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
 pub const NODE_PREFIX: &str = "head/nodes/";
 /// The prefix of the [`RoundModel`](super::RoundModel)s.
 pub const MODEL_PREFIX: &str = "head/models/";
+pub(crate) const PLAN_PREFIX: &str = "head/plans/";
+pub(crate) const RESERVATION_PREFIX: &str = "head/reservations/";
 pub(crate) const LOST_PREFIX: &str = "head/lost/";
 pub(crate) const REVOCATION_SHARD_PREFIX: &str = "revocations/";
 /// The prefix of the revoked devices.
@@ -117,6 +121,14 @@ pub(crate) fn get_lease_key(duty: Duty) -> &'static str {
         Duty::Finalize => "head/finalizer",
         Duty::Maintain => "head/maintainer",
     }
+}
+
+pub(crate) fn build_plan_key(round: RoundNumber) -> String {
+    format!("{PLAN_PREFIX}{round}")
+}
+
+pub(crate) fn build_reservation_key(round: RoundNumber) -> String {
+    format!("{RESERVATION_PREFIX}{round}")
 }
 
 pub(crate) fn build_confirmation_prefix(nonce: Digest) -> String {

@@ -18,9 +18,11 @@ mod mirror;
 mod records;
 mod replica_records;
 mod replicas;
+mod reservations;
 mod retention;
 mod retirement;
 mod revocations;
+mod round_control;
 mod round_log;
 mod round_records;
 mod settings;
@@ -55,8 +57,9 @@ pub use records::{
     Batch, BatchFile, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord,
     ProcessId, RangeRecord,
 };
-pub use records::{LeaseRecord, RoundModel, Schedule};
+pub use records::{Extension, LeaseRecord, RoundModel, Schedule, Supply};
 pub use replica_records::UnconfirmedStart;
+pub use reservations::{Hold, PlanRecord, ReservationShare, Reservations};
 pub use retention::Retention;
 pub use revocations::{Revocations, read_revoked_devices, read_shards};
 pub use round_log::{AcceptedCommit, BatchStatus, Extent, RoundLog, matches_watermark};

@@ -61,6 +61,16 @@ pub struct Clock {
     /// The Unix time, modulo the duration, at which rounds should open. The first round of a grid has
     /// none until its intake begins.
     pub grid_phase_ms: Option<u64>,
+    /// The intake time of all earlier rounds, less the time with which this one opened.
+    pub start_ms: u64,
+    /// Whether `duration_ms` follows the trainer's plan, which can arrive after the round has opened.
+    pub has_planned_duration: bool,
+    /// The latest extension for too few members.
+    pub extension: Option<Extension>,
+    /// Replaces `duration_ms` and every extension for too few members, once the round has its target.
+    pub early_deadline_ms: Option<u64>,
+    /// The estimates at the opening.
+    pub supply: Supply,
 }
 
 impl Clock {
@@ -73,10 +83,30 @@ impl Clock {
     }
 }
 
+/// An extension of a round that had too few members when every reserved window had ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Extension {
+    /// The new deadline.
+    pub deadline_ms: u64,
+    /// The reservations until then.
+    pub grant_count: u32,
+    /// The members until then.
+    pub member_count: u32,
+}
+
+/// What the finished rounds have shown of the fleet. A field is `None` until it has been measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Supply {
+    /// How many devices would request a reservation in a round that selected all.
+    pub request_count: Option<u64>,
+    /// The members for each million reservations.
+    pub completion_ppm: Option<u32>,
+}
+
 impl Document for Clock {
     const NAME: &'static str = "clock record";
     const MAGIC: [u8; 4] = *b"1SLC";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// One node's facts about `round`, in the times of its [`Clock`].

@@ -202,6 +202,8 @@ pub fn build_map(ledger_id: LedgerId, zones: &[&str], archive_count: usize) -> C
         task: TaskSettings {
             round_seconds: 180,
             retained_rounds: 480,
+            target_member_count: None,
+            max_round_seconds: None,
         },
     }
 }

@@ -15,6 +15,12 @@ pub struct Arguments {
     /// The duration of each round that opens from now on
     #[arg(long, value_name = "N")]
     round_seconds: Option<u32>,
+    /// Select devices for this many members a round, and close it once they have joined; 0 removes the target
+    #[arg(long = "target-members", value_name = "N")]
+    target_member_count: Option<u32>,
+    /// Extend a round that has too few members up to this duration; 0 restores the default
+    #[arg(long, value_name = "N")]
+    max_round_seconds: Option<u32>,
     /// How many of the latest rounds keep their sum and member list
     #[arg(long, value_name = "N")]
     retained_rounds: Option<u64>,
@@ -32,6 +38,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let change = ConfigurationChange {
         round_seconds: arguments.round_seconds,
         retained_rounds: arguments.retained_rounds,
+        target_member_count: arguments.target_member_count,
+        max_round_seconds: arguments.max_round_seconds,
         ledger_endpoints: (arguments.ledger_endpoints)
             .map(|urls| urls.iter().map(Url::to_string).collect()),
         archive_ids: arguments.archive,
@@ -67,6 +75,12 @@ fn print_map(map: &ClusterMap, settings: onesum_protocol::RoundSettings) -> anyh
         settings.retained_rounds,
         map.ledger_id
     ))?;
+    for (name, value) in [
+        ("target_member_count", settings.target_member_count),
+        ("max_round_seconds", settings.max_round_seconds),
+    ] {
+        value.map_or(Ok(()), |value| print_line(format_args!("{name}: {value}")))?;
+    }
     for endpoint in &map.ledger_endpoints {
         print_line(format_args!("ledger endpoint: {endpoint}"))?;
     }

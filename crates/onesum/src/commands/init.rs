@@ -84,6 +84,12 @@ pub struct TaskArguments {
     /// Length of a round [default: 180]
     #[arg(long, value_name = "N")]
     round_seconds: Option<u32>,
+    /// Select devices for this many members a round, and close it once they have joined [default: none]
+    #[arg(long = "target-members", value_name = "N")]
+    target_member_count: Option<u32>,
+    /// Extend a round that has too few members up to this length [default: ten times its length, while it is filling]
+    #[arg(long, value_name = "N")]
+    max_round_seconds: Option<u32>,
     /// How many of the latest rounds keep their sum and member list [default: 480]
     #[arg(long, value_name = "N")]
     retained_rounds: Option<u64>,
@@ -111,6 +117,8 @@ impl TaskArguments {
             has_models: self.models.get_choice(),
             round_seconds: self.round_seconds,
             retained_rounds: self.retained_rounds,
+            target_member_count: self.target_member_count,
+            max_round_seconds: self.max_round_seconds,
             ..TaskOptions::default()
         })
     }
@@ -189,6 +197,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .task
             .retained_rounds
             .unwrap_or(base.retained_rounds),
+        target_member_count: (arguments.task.target_member_count).or(base.target_member_count),
+        max_round_seconds: arguments.task.max_round_seconds.or(base.max_round_seconds),
         base_port: arguments.base_port,
         tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,

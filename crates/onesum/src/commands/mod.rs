@@ -30,6 +30,7 @@ pub mod join;
 pub mod migrate;
 pub mod node;
 pub mod pin_genesis;
+mod plan_arguments;
 pub mod privacy;
 pub mod publish_model;
 pub mod recover;

@@ -10,6 +10,7 @@ use onesum_protocol::api::compute_max_model_size;
 use serde_json::json;
 
 use super::client_arguments::{ClientArguments, parse_round};
+use super::plan_arguments::PlanArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -25,6 +26,8 @@ pub struct Arguments {
     /// The open round or one of the next 64; repeatable [default: the first that has no model]
     #[arg(long = "round", value_name = "ROUND", value_parser = parse_round)]
     rounds: Vec<RoundNumber>,
+    #[command(flatten)]
+    plan: PlanArguments,
     #[command(flatten)]
     client: ClientArguments,
     /// The trainer's private key: DIR/authority/trainer.key
@@ -54,7 +57,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             rounds.push(client.fetch_schedule().await?.find_round_without_model());
         }
         for round in rounds {
-            client.publish_model(round, &model, &trainer_key).await?;
+            (client.publish_model_with_plan(round, &model, arguments.plan.to_plan(), &trainer_key))
+                .await?;
             display.suspend(|| match arguments.json {
                 true => print_line(json!({"round": round, "model_digest": model_digest})),
                 false => print_line(format_args!("round {round} has model {model_digest}")),

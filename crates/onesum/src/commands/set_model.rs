@@ -10,6 +10,7 @@ use onesum_tensors::check_model_file;
 use serde_json::json;
 
 use super::client_arguments::{ClientArguments, parse_round};
+use super::plan_arguments::PlanArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -22,6 +23,8 @@ pub struct Arguments {
     /// The open round or one of the next 64
     #[arg(long, value_parser = parse_round)]
     round: RoundNumber,
+    #[command(flatten)]
+    plan: PlanArguments,
     #[command(flatten)]
     client: ClientArguments,
     /// The trainer's private key: DIR/authority/trainer.key
@@ -46,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             )?;
         }
         Ok(client
-            .assign_model(round, model_digest, &trainer_key)
+            .assign_model_with_plan(round, model_digest, arguments.plan.to_plan(), &trainer_key)
             .await?)
     })?;
     display.finish();

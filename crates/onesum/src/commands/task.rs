@@ -227,6 +227,8 @@ fn describe_task(trust: &onesum_protocol::Trust, entry: &TaskEntry) -> anyhow::R
         "has_models": trust.has_models,
         "round_seconds": entry.round_settings.round_seconds,
         "retained_rounds": entry.round_settings.retained_rounds,
+        "target_member_count": entry.round_settings.target_member_count,
+        "max_round_seconds": entry.round_settings.max_round_seconds,
         "upload_bytes": task.compute_upload_size(seed_count),
     }))
 }

@@ -38,6 +38,7 @@ mod rollout;
 mod rosters;
 mod rounds;
 mod s3;
+mod supply;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;

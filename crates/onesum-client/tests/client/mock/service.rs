@@ -198,6 +198,12 @@ impl Mock {
         }
         let entry = get_header(ENTRY_HEADER).map(|text| decode_base64::<Entry>(text).unwrap());
         match resource {
+            ["reservation"] => {
+                let body = body.unwrap().next().await.unwrap().unwrap();
+                let reservation = onesum_protocol::Reservation::from_bytes(&body).unwrap();
+                reservation.verify(&self.fixture.trust.task, round)?;
+                Ok((204, Vec::new()))
+            }
             ["model"] => self.assign_model(&body.unwrap().next().await.unwrap().unwrap()),
             ["updates", _] if head.method == Method::PUT => {
                 let model = get_header(MODEL_HEADER)

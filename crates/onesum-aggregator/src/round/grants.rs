@@ -1,0 +1,137 @@
+//! Decides one process's answers to the reservation requests of one round. It does no I/O.
+//!
+//! A grant is durable before it is given: the process's share in the ledger counts it and holds the round
+//! for it. So all nodes together never exceed the quota, and no crash lets the round close too early.
+
+use std::collections::HashMap;
+
+use onesum_protocol::{DeviceId, UploadWindow};
+use onesum_state::ledger::{Head, Hold, ProcessId, ReservationShare, Reservations};
+
+use super::offers::Offer;
+
+/// A process takes up to this fraction of its grants so far in advance. The writes thus grow with the
+/// logarithm of the cohort, and the unused rest is small.
+const ADVANCE_DIVISOR: u32 = 16;
+
+/// It takes at most this fraction of its part of the free reservations in advance.
+const FREE_DIVISOR: u32 = 4;
+
+/// A verified request of a device that the round selects.
+#[derive(Clone, Copy)]
+pub(crate) struct GrantRequest {
+    pub device_id: DeviceId,
+    pub window: UploadWindow,
+    /// Whether the device is below [`Cohort::get_sample_ppm`](super::cohort::Cohort::get_sample_ppm).
+    pub is_sampled: bool,
+    /// The requests for this round that are in progress at this node, including this one.
+    pub waiting_count: u32,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum GrantDecision {
+    Grant,
+    /// The round needs no further device, or ends before the window.
+    Refuse,
+    /// Write this record, and decide again whether or not it applied.
+    Write(Reservations),
+}
+
+pub(crate) struct Grants {
+    process: ProcessId,
+    /// Whether each device that has asked has a grant. A repeated request counts only once.
+    devices: HashMap<DeviceId, bool>,
+    grant_count: u32,
+    sample_count: u32,
+}
+
+impl Grants {
+    pub fn new(process: ProcessId) -> Self {
+        Self {
+            process,
+            devices: HashMap::new(),
+            grant_count: 0,
+            sample_count: 0,
+        }
+    }
+
+    /// `offer` is that of the round in `head`.
+    pub fn decide(&mut self, head: &Head, offer: &Offer, request: GrantRequest) -> GrantDecision {
+        let stored = self.get_share(head, offer);
+        let has_grant = self.devices.get(&request.device_id) == Some(&true);
+        let has_advance = self.grant_count < stored.grant_count;
+        let free_count = offer.cohort.count_free_reservations();
+        // This bounds `devices`.
+        if !offer.cohort.takes_reservations()
+            || (offer.threshold_ppm == 0 && !has_grant && !has_advance)
+        {
+            return GrantDecision::Refuse;
+        }
+        let hold = (offer.compute_hold(request.window))
+            .filter(|_| has_grant || has_advance || free_count > 0);
+        if request.is_sampled && self.devices.get(&request.device_id).is_none() {
+            self.devices.insert(request.device_id, false);
+            self.sample_count += 1;
+        }
+        let node_count = head.nodes.len().max(1) as u32;
+        let mut share = ReservationShare {
+            hold: stored.hold.merge(hold.unwrap_or_default()),
+            ..stored
+        };
+        if hold.is_some() && !has_grant && !has_advance {
+            let advance =
+                (self.grant_count / ADVANCE_DIVISOR).min(free_count / (FREE_DIVISOR * node_count));
+            share.grant_count += advance.max(request.waiting_count).clamp(1, free_count);
+        }
+        let max_sample_lag = offer.cohort.compute_quota() / (ADVANCE_DIVISOR * node_count);
+        if share != stored || self.sample_count > stored.sample_count + max_sample_lag {
+            return GrantDecision::Write(self.build_record(head, offer, share));
+        }
+        if hold.is_none() {
+            return GrantDecision::Refuse;
+        }
+        self.devices.insert(request.device_id, true);
+        self.grant_count += u32::from(!has_grant);
+        GrantDecision::Grant
+    }
+
+    /// Returns the record that lowers this process's hold to `hold`, once every device with a grant has a
+    /// verdict. The round of `offer` must be closing early, so that it grants nothing more.
+    pub fn release_hold(
+        &self,
+        head: &Head,
+        offer: &Offer,
+        hold: Hold,
+        has_verdict: impl Fn(DeviceId) -> bool,
+    ) -> Option<Reservations> {
+        let (stored, clock) = (self.get_share(head, offer), &head.clock.value);
+        let is_done = |(&device_id, &has_grant): (_, &bool)| !has_grant || has_verdict(device_id);
+        (hold.compute_deadline_ms(clock) < stored.hold.compute_deadline_ms(clock)
+            && self.devices.iter().all(is_done))
+        .then(|| self.build_record(head, offer, ReservationShare { hold, ..stored }))
+    }
+
+    fn get_share(&self, head: &Head, offer: &Offer) -> ReservationShare {
+        let record = head.reservations.get(&offer.round);
+        (record.and_then(|record| record.value.shares.get(&self.process).copied()))
+            .unwrap_or_default()
+    }
+
+    fn build_record(&self, head: &Head, offer: &Offer, share: ReservationShare) -> Reservations {
+        let mut shares = (head.reservations.get(&offer.round))
+            .map(|record| record.value.shares.clone())
+            .unwrap_or_default();
+        let sample_count = self.sample_count;
+        shares.insert(
+            self.process,
+            ReservationShare {
+                sample_count,
+                ..share
+            },
+        );
+        Reservations {
+            sample_ppm: offer.cohort.get_sample_ppm(),
+            shares,
+        }
+    }
+}
