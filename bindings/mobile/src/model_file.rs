@@ -64,14 +64,36 @@ impl ModelFile {
 
     /// Fills `output` with the elements of one tensor, in C order.
     pub fn copy_tensor(&self, name: &str, output: &mut [u8]) -> Result<(), OnesumError> {
-        let tensors = self.parse_tensors()?;
-        let tensor = (tensors.iter().find(|tensor| tensor.name == name))
-            .ok_or_else(|| reject_argument(format!("the model has no tensor {name:?}")))?;
-        copy_to_output(&format!("tensor {name:?}"), tensor.elements, output)
+        copy_to_output(
+            &format!("tensor {name:?}"),
+            self.find_tensor(name)?.elements,
+            output,
+        )
+    }
+
+    /// Like `copyTensor`, with 4 bytes for each element of a float tensor that may be published in 16 bits.
+    pub fn copy_tensor_as_float32(&self, name: &str, output: &mut [u8]) -> Result<(), OnesumError> {
+        let tensor = self
+            .find_tensor(name)?
+            .to_tensor()
+            .map_err(reject_argument)?;
+        let values = (tensor
+            .values
+            .convert_floats(onesum_tensors::DataType::Float32))
+        .ok_or_else(|| reject_argument(format!("tensor {name:?} has integers")))?;
+        copy_to_output(&format!("tensor {name:?}"), values.as_bytes(), output)
     }
 }
 
 impl ModelFile {
+    fn find_tensor(&self, name: &str) -> Result<RawTensor<'_>> {
+        (self
+            .parse_tensors()?
+            .into_iter()
+            .find(|tensor| tensor.name == name))
+        .ok_or_else(|| reject_argument(format!("the model has no tensor {name:?}")))
+    }
+
     fn parse_tensors(&self) -> Result<Vec<RawTensor<'_>>> {
         self.file.parse_tensors().map_err(reject_argument)
     }

@@ -189,7 +189,8 @@ impl RoundResult {
     ) -> Result<Arc<WeightedMean>, OnesumError> {
         let schema = require_schema(&self.schema)?.clone();
         let schema = schema.accept_unbounded_weight(accept_unbounded_weight);
-        match schema.decode_round(self.get_sum()?, self.get_member_count()) {
+        let model = parse_model(self.get_model_digest())?;
+        match schema.decode_for_model(self.get_sum()?, Some(self.get_member_count()), model) {
             Ok(mean) => Ok(Arc::new(WeightedMean(mean))),
             Err(error) => Err(OnesumError::InvalidUpdate(error.to_string())),
         }

@@ -191,9 +191,11 @@ impl IntoPyErr for onesum_training::LineageError {
             Self::InvalidRound { .. } | Self::Chain(_) => {
                 VerificationError::new_err(self.to_string())
             }
-            Self::InvalidOptimizer(_) | Self::UnusableTensor { .. } | Self::NoInitialModel(_) => {
-                PyValueError::new_err(self.to_string())
-            }
+            Self::InvalidOptimizer(_)
+            | Self::InvalidClipping { .. }
+            | Self::FixedClipNorm
+            | Self::UnusableTensor { .. }
+            | Self::NoInitialModel(_) => PyValueError::new_err(self.to_string()),
             _ => LineageError::new_err(self.to_string()),
         }
     }

@@ -31,7 +31,7 @@ mod _native {
         cluster::LocalCluster,
         device::{Device, Enroller, enroll_simulated_devices},
         follower::Follower,
-        lineage::{FedAdam, FedAvg, Lineage, Optimizer, TrainingStep},
+        lineage::{AdaptiveClipping, FedAdam, FedAvg, Lineage, Optimizer, TrainingStep},
         model::hash_model,
         privacy::Guarantee,
         results::{CheckReport, MemberSet, Outcome, RoundResult, verify_bundle},

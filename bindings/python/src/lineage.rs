@@ -8,7 +8,7 @@ use onesum_client::Wait;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_tensors::WeightedMean;
-use onesum_training::Training;
+use onesum_training::{HalfType, Publication, Training};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -76,6 +76,35 @@ impl FedAdam {
             epsilon,
         };
         Ok(Optimizer::create(optimizer)?.add_subclass(Self))
+    }
+}
+
+/// Moves each model's clip norm towards the `quantile` of the updates' norms, from the schema's `clip_norm`.
+/// The schema needs the metric `is_clipped`.
+#[pyclass(frozen, module = "onesum")]
+pub(crate) struct AdaptiveClipping(onesum_training::AdaptiveClipping);
+
+#[pymethods]
+impl AdaptiveClipping {
+    #[new]
+    #[pyo3(signature = (quantile = 0.5, *, learning_rate = 0.2))]
+    fn new(quantile: f64, learning_rate: f64) -> PyResult<Self> {
+        let clipping = onesum_training::AdaptiveClipping {
+            quantile,
+            learning_rate,
+        };
+        clipping
+            .check_ranges()
+            .map(|()| Self(clipping))
+            .into_py_result()
+    }
+
+    fn __repr__(&self) -> String {
+        let onesum_training::AdaptiveClipping {
+            quantile,
+            learning_rate,
+        } = self.0;
+        format!("onesum.AdaptiveClipping({quantile:?}, learning_rate={learning_rate:?})")
     }
 }
 
@@ -167,6 +196,37 @@ impl Lineage {
     }
 
     #[getter]
+    fn published_model(&self, py: Python<'_>) -> ModelFile {
+        ModelFile(py.detach(|| self.0.lock().published_model().clone()))
+    }
+
+    /// `None` keeps what is recorded, and the `dtype` "unchanged" publishes the model's own types.
+    fn record_publication(
+        &self,
+        py: Python<'_>,
+        dtype: Option<&str>,
+        clipping: Option<&AdaptiveClipping>,
+    ) -> PyResult<()> {
+        let recorded = py.detach(|| self.0.lock().publication());
+        let publication = Publication {
+            float_type: match dtype {
+                None => recorded.float_type,
+                Some("unchanged") => None,
+                Some("float16") => Some(HalfType::Float16),
+                Some("bfloat16") => Some(HalfType::BFloat16),
+                Some(name) => {
+                    return Err(crate::training::reject_model(format!(
+                        "published_dtype is {name:?}; expected float16, bfloat16 or unchanged"
+                    )));
+                }
+            },
+            clipping: clipping.map(|clipping| clipping.0).or(recorded.clipping),
+        };
+        py.detach(|| self.0.lock().record_publication(publication))
+            .into_py_result()
+    }
+
+    #[getter]
     fn sum_count(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.0.lock().sum_count())
     }
@@ -236,7 +296,9 @@ impl Lineage {
         round_number: u64,
         sum: PyReadonlyArray1<'_, i64>,
         member_count: u32,
+        model: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<TrainingStep> {
+        let model = crate::model::resolve_model(model)?;
         let mut step = TrainingStep {
             round_number,
             member_count,
@@ -253,8 +315,12 @@ impl Lineage {
         }
         let (round, sum) = (RoundNumber(round_number), sum.as_slice()?);
         step.add_mean(
-            py.detach(|| self.0.lock().record_simulated_sum(round, sum, member_count))
-                .into_py_result()?,
+            py.detach(|| {
+                self.0
+                    .lock()
+                    .record_simulated_sum(round, sum, member_count, model)
+            })
+            .into_py_result()?,
         );
         Ok(step)
     }

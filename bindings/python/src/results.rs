@@ -22,7 +22,7 @@ pub(crate) const GAP_REASON: &str = "round_in_gap";
 #[pyclass(frozen, subclass, module = "onesum")]
 pub(crate) struct Outcome {
     round: RoundNumber,
-    statement: Result<onesum_protocol::Outcome, Gap>,
+    pub statement: Result<onesum_protocol::Outcome, Gap>,
 }
 
 #[pymethods]

@@ -213,13 +213,19 @@ impl Schema {
         self.decode_array(
             result.sum()?.bind(py),
             Some(result.as_super().member_count()),
+            (result.as_super().statement).map_or(ModelDigest::NONE, |outcome| outcome.model_digest),
         )
     }
 
     /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It knows neither the task
-    /// nor the member count.
-    fn decode_sum(&self, sum: &Bound<'_, PyAny>) -> PyResult<WeightedMean> {
-        self.decode_array(sum, None)
+    /// nor the member count. `model` is needed if the round's model has its own clip norm.
+    #[pyo3(signature = (sum, *, model = None))]
+    fn decode_sum(
+        &self,
+        sum: &Bound<'_, PyAny>,
+        model: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<WeightedMean> {
+        self.decode_array(sum, None, resolve_model(model)?)
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (String, bool))> {
@@ -238,6 +244,7 @@ impl Schema {
         &self,
         sum: &Bound<'_, PyAny>,
         member_count: Option<u32>,
+        model: ModelDigest,
     ) -> PyResult<WeightedMean> {
         let (py, array) = (sum.py(), convert_to_array(sum)?);
         let dtype = array.dtype();
@@ -249,10 +256,7 @@ impl Schema {
         }
         let array = borrow_array::<i64>(&array)?;
         let values = array.as_slice()?;
-        let mean = py.detach(|| match member_count {
-            Some(member_count) => self.0.decode_round(values, member_count),
-            None => self.0.decode(values),
-        });
+        let mean = py.detach(|| self.0.decode_for_model(values, member_count, model));
         let mean = mean.into_py_result()?;
         let tensors = PyDict::new(py);
         for tensor in mean.tensors {

@@ -20,10 +20,16 @@ pub(crate) struct ModelFile(pub onesum_client::ModelFile);
 #[pymethods]
 impl ModelFile {
     /// `model` is named tensors, or the contents of a file. `settings` is any text, such as JSON, and
-    /// needs tensors or a safetensors file.
+    /// needs tensors or a safetensors file. So do `dtype`, to which the floats are rounded, and `clip_norm`,
+    /// which replaces the schema's in a round with this model.
     #[new]
-    #[pyo3(signature = (model, *, settings = None))]
-    pub fn new(model: &Bound<'_, PyAny>, settings: Option<&str>) -> PyResult<Self> {
+    #[pyo3(signature = (model, *, settings = None, dtype = None, clip_norm = None))]
+    pub fn new(
+        model: &Bound<'_, PyAny>,
+        settings: Option<&str>,
+        dtype: Option<&str>,
+        clip_norm: Option<f64>,
+    ) -> PyResult<Self> {
         let file = match model.cast::<PyMapping>() {
             Ok(tensors) => encode_tensors(tensors, settings.unwrap_or_default())?,
             Err(_) => {
@@ -31,7 +37,11 @@ impl ModelFile {
                 (model.py()).detach(|| onesum_client::ModelFile::import(contents, settings))
             }
         };
-        file.map(Self).map_err(reject_model)
+        let mut file = convert_floats(model.py(), file.map_err(reject_model)?, dtype)?;
+        if let Some(clip_norm) = clip_norm {
+            file = file.with_clip_norm(clip_norm).map_err(reject_model)?;
+        }
+        Ok(Self(file))
     }
 
     /// The digest that this process computed from the file.
@@ -46,10 +56,23 @@ impl ModelFile {
         self.0.settings()
     }
 
-    /// Returns a writable copy of each tensor. `bfloat16` and `float8` need the package `ml_dtypes`.
-    fn load_tensors<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+    /// The clip norm that replaces the schema's in a round with this model, if any.
+    #[getter]
+    fn clip_norm(&self) -> Option<f64> {
+        self.0.clip_norm()
+    }
+
+    /// Returns a writable copy of each tensor, with the floats in `dtype` if that is given. `bfloat16` and
+    /// `float8` need the package `ml_dtypes`.
+    #[pyo3(signature = (*, dtype = None))]
+    fn load_tensors<'py>(
+        &self,
+        py: Python<'py>,
+        dtype: Option<&str>,
+    ) -> PyResult<Bound<'py, PyDict>> {
         let (numpy, tensors) = (py.import("numpy")?, PyDict::new(py));
-        for tensor in self.0.parse_tensors().map_err(reject_model)? {
+        let file = convert_floats(py, self.0.clone(), dtype)?;
+        for tensor in file.parse_tensors().map_err(reject_model)? {
             let dtype = match numpy.getattr_opt(&tensor.dtype)? {
                 None if tensor.dtype.contains("float") => {
                     py.import("ml_dtypes")?.getattr(&tensor.dtype)?
@@ -75,6 +98,23 @@ impl ModelFile {
     fn __repr__(&self) -> String {
         format!("<onesum.ModelFile digest={}>", self.digest())
     }
+}
+
+fn convert_floats(
+    py: Python<'_>,
+    file: onesum_client::ModelFile,
+    dtype: Option<&str>,
+) -> PyResult<onesum_client::ModelFile> {
+    let Some(name) = dtype else {
+        return Ok(file);
+    };
+    let dtype = (name.parse()).map_err(|_| {
+        reject_model(format!(
+            "dtype is {name:?}; expected bfloat16, float16, float32 or float64"
+        ))
+    })?;
+    py.detach(|| file.convert_floats(dtype))
+        .map_err(reject_model)
 }
 
 fn encode_tensors(

@@ -252,3 +252,83 @@ def test_unusable_arguments_and_directories_are_refused(tmp_path: Path) -> None:
         second.run(1)
     with pytest.raises(onesum.LineageError, match="another task, schema or simulation"):
         onesum.Trainer(onesum.Simulation(other_schema, 1), other_schema, state_directory=tmp_path)
+
+
+ADAPTIVE_SCHEMA = onesum.Schema(
+    MODEL, clip=1, clip_norm=1, max_weight=1, noise_multiplier=0, metrics={"is_clipped": 1}
+)
+
+
+def encode_change(model: onesum.ModelFile, device: onesum.Device, norm: float):
+    change = {"weight": np.full(4, norm / 2, np.float32)}
+    return ADAPTIVE_SCHEMA.encode(change, weight=1, device=device, model=model.digest)
+
+
+def test_adaptive_clipping_finds_the_quantile_and_continues_after_a_restart(tmp_path: Path) -> None:
+    def run_device(simulation: onesum.Simulation, device: onesum.Device) -> None:
+        model = simulation.fetch_model(simulation.check_in(device))
+        norm = 0.01 * (1 + simulation.devices.index(device))
+        simulation.submit(device, encode_change(model, device, norm))
+
+    def open_trainer(**options: Any) -> onesum.Trainer:
+        simulation = onesum.Simulation(ADAPTIVE_SCHEMA, run_device=run_device)
+        return onesum.Trainer(simulation, ADAPTIVE_SCHEMA, state_directory=tmp_path, **options)
+
+    clipping = onesum.AdaptiveClipping(0.75, learning_rate=0.3)
+    open_trainer(initial_model=MODEL, clipping=clipping).run(30)
+    trainer = open_trainer()
+    before = trainer.run(69).load_tensors()["weight"]
+    change = trainer.run(70).load_tensors()["weight"] - before
+    clip_norm = trainer.published_model.clip_norm
+    assert 0.145 < clip_norm < 0.165
+    expected = np.minimum(0.01 * np.arange(1, 21), clip_norm).mean() / 2
+    np.testing.assert_allclose(change, expected, rtol=0.01)
+
+    with pytest.raises(ValueError, match="is_clipped"):
+        onesum.Trainer(
+            onesum.Simulation(SCHEMA),
+            SCHEMA,
+            state_directory=tmp_path / "other",
+            initial_model=MODEL,
+            clipping=clipping,
+        )
+
+
+def test_rounds_close_at_the_trainers_target_and_their_16_bit_models_verify(tmp_path: Path) -> None:
+    with ThreadPoolExecutor(1) as executor, onesum.LocalCluster(ADAPTIVE_SCHEMA) as cluster:
+        client, devices = cluster.client, cluster.enroll_devices(1_000)
+        trainer = onesum.Trainer(
+            client,
+            ADAPTIVE_SCHEMA,
+            state_directory=tmp_path / "lineage",
+            initial_model={"weight": np.full(4, 0.1, np.float32)},
+            clipping=onesum.AdaptiveClipping(learning_rate=1),
+            published_dtype="float16",
+            lead_round_count=1,
+            target_member_count=1_000,
+            duration_seconds=ROUND_SECONDS,
+        )
+        training = executor.submit(trainer.run, 2)
+        clip_norms = []
+        for number in (1, 2):
+            model = wait_for_model(client, number)
+            assert model.load_tensors()["weight"].dtype == np.float16
+            assert model.load_tensors(dtype="float32")["weight"].dtype == np.float32
+            clip_norms.append(model.clip_norm)
+
+            def join_round(device: onesum.Device, model=model, number=number) -> None:
+                update = encode_change(model, device, 1.9 + number / 100)
+                client.submit(device, update, round_number=number)
+
+            with ThreadPoolExecutor(THREAD_COUNT) as pool:
+                list(pool.map(join_round, devices))
+        final_model = training.result(TIMEOUT_SECONDS)
+        mean = ADAPTIVE_SCHEMA.decode(client.fetch_result(2)).tensors["weight"]
+
+    assert clip_norms == [1, pytest.approx(5 / 3, rel=0.005)]
+    np.testing.assert_allclose(mean, clip_norms[1] / 2, rtol=1e-3)
+    expected = 0.1 + sum(clip_norms) / 2
+    np.testing.assert_allclose(final_model.load_tensors()["weight"], expected, rtol=1e-3)
+    for model in (final_model, trainer.published_model):
+        (tmp_path / "final.safetensors").write_bytes(model.to_bytes())
+        assert verify_model(tmp_path).returncode == 0

@@ -109,7 +109,9 @@ impl NormBudget {
             })
         };
 
-        let precise_radius = parameters.max_level() * ratios.clone().fold(0.0, f64::max);
+        // Without tensors, `value_bits` is the precision of the metrics.
+        let min_ratio = f64::from(tensors.is_empty());
+        let precise_radius = parameters.max_level() * ratios.clone().fold(min_ratio, f64::max);
         if version == Version::V3
             && let Some(budget) =
                 Self::with_rotation(parameters, tensors, float_count, clip_norm, precise_radius)
@@ -217,7 +219,9 @@ impl NormBudget {
         if let Some(&(name, ..)) = tensors.iter().find(is_integer) {
             return Err(SchemaError::NoisyInteger(name.into()));
         }
-        let clip_norm = clip_norm.ok_or(SchemaError::NoiseWithoutClipNorm)?;
+        if clip_norm.is_none() && !tensors.is_empty() {
+            return Err(SchemaError::NoiseWithoutClipNorm);
+        }
         let plan = NoisePlan::new(parameters, float_count, version)?;
         let max_weight = f64::from(parameters.max_weight);
         // The margin keeps a floating-point error from rounding a metric above its level.
@@ -232,7 +236,7 @@ impl NormBudget {
                 scale: unit_scalar_level as u64,
             },
             noise_plan: Some(plan),
-            clip_norm: Some(clip_norm),
+            clip_norm,
             float_count,
             digit_bits: 0,
         })

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use half::f16;
 use onesum_crypto::MAX_CLIENTS;
+use onesum_protocol::ModelDigest;
 
 use crate::float::clamp_magnitude;
 use crate::integer::{Digits, divide_rounding};
@@ -47,24 +48,28 @@ impl Schema {
     /// Like [`Self::decode_round`], for a sum whose member count is unknown. With noise, it
     /// estimates that count from the tensors.
     pub fn decode(&self, sum: &[i64]) -> Result<WeightedMean, DecodeError> {
-        self.compute_mean(sum, None)
+        self.decode_for_model(sum, None, ModelDigest::NONE)
     }
 
     /// Divides `sum` by the total weight that it contains, up to the most that `member_count`
     /// members can have; a version 1 sum beyond that has no mean. Integer means are exact, rounded
     /// to the nearest integer with ties to even.
+    ///
+    /// A round whose model has its own clip norm needs [`Self::decode_for_model`].
     pub fn decode_round(
         &self,
         sum: &[i64],
         member_count: u32,
     ) -> Result<WeightedMean, DecodeError> {
-        self.compute_mean(sum, Some(member_count))
+        self.decode_for_model(sum, Some(member_count), ModelDigest::NONE)
     }
 
-    fn compute_mean(
+    /// Like [`Self::decode_round`] or [`Self::decode`], for a round whose outcome names `model`.
+    pub fn decode_for_model(
         &self,
         sum: &[i64],
         member_count: Option<u32>,
+        model: ModelDigest,
     ) -> Result<WeightedMean, DecodeError> {
         self.check_decoding()?;
         if sum.len() != self.dimension() {
@@ -100,11 +105,13 @@ impl Schema {
             floats
         });
 
+        let float_scale = self.compute_float_scale(model);
         let specs = self.parameters().tensors.iter();
         let tensors = specs.zip(&self.segments).map(|(spec, segment)| {
             let sums = &sum[segment.range.clone()];
             let values = match segment.encoding {
                 Encoding::Float { clip, step } => {
+                    let (clip, step) = (clip * float_scale, step * float_scale);
                     let scale = step * step_ratio / float_divisor;
                     match &restored {
                         Some(floats) => decode_floats(
@@ -191,6 +198,12 @@ fn decode_floats(
     scale: f64,
     clip: f64,
 ) -> Values<'static> {
+    // A model's clip norm can scale `clip` beyond the range of the type.
+    let clip = match dtype {
+        DataType::Float16 => clip.min(f16::MAX.into()),
+        DataType::Float64 => clip,
+        _ => clip.min(f32::MAX.into()),
+    };
     let means = sums.map(|sum| clamp_magnitude(sum * scale, clip));
     match dtype {
         // `from_f64` rounds twice on some processors, and a replay of a lineage needs the same bits on all.

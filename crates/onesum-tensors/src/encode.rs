@@ -41,7 +41,8 @@ impl Schema {
     }
 
     /// Matches `tensors` and `metrics` by name, then clips, weights, flattens, rotates and rounds them,
-    /// and adds the schema's noise. The update is bound to `model`, on which its values do not depend.
+    /// and adds the schema's noise. The update is bound to `model`, on which its values depend only through a
+    /// [`RoundClipNorm`](crate::RoundClipNorm).
     ///
     /// The rounding is pseudorandom, keyed by `device_key` and by each tensor's contents. The same
     /// tensors therefore give the same update before noise, which the client refuses to put into a
@@ -67,7 +68,15 @@ impl Schema {
         let model_digest = model.compute_digest()?;
 
         let (mut values, weight) = (vec![0; self.dimension()], weight.min(max_weight));
-        let result = self.quantize_update(&tensors, metrics, weight, device_key, &mut values);
+        let float_scale = self.compute_float_scale(model_digest);
+        let result = self.quantize_update(
+            &tensors,
+            metrics,
+            weight,
+            float_scale,
+            device_key,
+            &mut values,
+        );
         let (clipping, invalid_reason) = match result {
             Ok(clipping) => (clipping, None),
             Err(error) if noise_plan.is_some() => {
@@ -116,6 +125,7 @@ impl Schema {
         tensors: &[&Tensor<'_>],
         metrics: &BTreeMap<String, f64>,
         weight: u32,
+        float_scale: f64,
         device_key: &SigningKey,
         values: &mut [i32],
     ) -> Result<Clipping, EncodeError> {
@@ -135,7 +145,7 @@ impl Schema {
         let rotation = self.create_rotation();
         let mut unrotated =
             Zeroizing::new(vec![0.0; rotation.as_ref().map_or(0, |(_, count)| *count)]);
-        let norm_scale = self.compute_norm_scale(tensors);
+        let norm_scale = self.compute_norm_scale(tensors, float_scale);
         let mut clipping = Clipping {
             counts: Vec::new(),
             is_norm_clipped: norm_scale < 1.0,
@@ -145,6 +155,7 @@ impl Schema {
             let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
                 Encoding::Float { clip, step } => {
+                    let (clip, step) = (clip * float_scale, step * float_scale);
                     let scale = norm_scale * f64::from(weight) / step;
                     let range = segment.range.clone();
                     let count = match rotation {
@@ -214,7 +225,7 @@ impl Schema {
     }
 
     /// Returns the factor, at most 1, that brings the clipped floats within `clip_norm`.
-    fn compute_norm_scale(&self, tensors: &[&Tensor<'_>]) -> f64 {
+    fn compute_norm_scale(&self, tensors: &[&Tensor<'_>], float_scale: f64) -> f64 {
         let Some(clip_norm) = self.budget.as_ref().and_then(|budget| budget.clip_norm) else {
             return 1.0;
         };
@@ -227,9 +238,9 @@ impl Schema {
         // In the order of the update, so that the schema's order cannot change a rounding error.
         floats.sort_by_key(|&(start, ..)| start);
         let squared_norm: f64 = (floats.into_iter())
-            .map(|(_, tensor, clip)| compute_squared_norm(&tensor.values, clip))
+            .map(|(_, tensor, clip)| compute_squared_norm(&tensor.values, clip * float_scale))
             .sum();
-        (clip_norm / squared_norm.sqrt()).min(1.0)
+        (clip_norm * float_scale / squared_norm.sqrt()).min(1.0)
     }
 
     /// Returns the coordinates that the client must not scale, in ascending order. In version 1

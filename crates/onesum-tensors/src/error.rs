@@ -47,7 +47,7 @@ pub enum SchemaError {
     NoiseOverflow,
     #[error("the schema has {0} metrics; expected at most {MAX_METRIC_COUNT}")]
     TooManyMetrics(usize),
-    #[error("the schema has no tensors")]
+    #[error("the schema has no tensors; one of version 3 may have only metrics")]
     NoTensors,
     #[error("max_weight is {max_weight}; expected 1 to {maximum}")]
     MaxWeightOutOfRange { max_weight: u32, maximum: u32 },

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use onesum_protocol::{Digest, ModelDigest};
 
-use crate::{EncodeError, Tensor};
+use crate::{EncodeError, RoundClipNorm, Tensor};
 
 const CONTEXT: &str = "onesum v2 model tensors";
 
@@ -85,6 +85,11 @@ impl ModelHasher {
 
     /// Returns the digest of the added tensors with the training `settings`.
     pub fn finalize(&self, settings: &[u8]) -> ModelDigest {
-        ModelDigest(Digest::hash_in_context(CONTEXT, &(&self.tensors, settings)).0)
+        let mut digest =
+            ModelDigest(Digest::hash_in_context(CONTEXT, &(&self.tensors, settings)).0);
+        if let (Some(clip_norm), _) = RoundClipNorm::split_settings(settings) {
+            clip_norm.write_to_digest(&mut digest);
+        }
+        digest
     }
 }

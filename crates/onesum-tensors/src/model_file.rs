@@ -15,7 +15,10 @@ use onesum_protocol::ModelDigest;
 use safetensors::SafeTensors;
 
 use crate::safetensors::{format_header, format_with_metadata};
-use crate::{RawTensor, SafetensorsError, hash_safetensors, parse_safetensors};
+use crate::{
+    DataType, RawTensor, RoundClipNorm, SafetensorsError, Tensor, hash_safetensors,
+    parse_safetensors,
+};
 
 /// The size of the little-endian header length that opens a safetensors file.
 const LENGTH_SIZE: usize = 8;
@@ -49,6 +52,10 @@ pub enum ModelFileError {
     NotCanonical,
     #[error("only a safetensors file takes separate settings; any other file must contain its own")]
     SettingsWithoutTensors,
+    #[error("clip_norm is {0}; expected 1e-30 to 1e30")]
+    ClipNormOutOfRange(f64),
+    #[error("{0} is not a float type; expected bfloat16, float16, float32 or float64")]
+    NotFloatType(DataType),
 }
 
 impl ModelFile {
@@ -117,9 +124,42 @@ impl ModelFile {
         &self.bytes
     }
 
-    /// The training settings, if this is a tensor file.
+    /// The training settings, if this is a tensor file. They lack the line of [`Self::clip_norm`].
     pub fn settings(&self) -> Option<&str> {
-        self.settings.as_deref()
+        let settings = self.settings.as_deref()?;
+        let (_, own) = RoundClipNorm::split_settings(settings.as_bytes());
+        Some(&settings[settings.len() - own.len()..])
+    }
+
+    /// The clip norm that replaces the schema's in a round with this model.
+    pub fn clip_norm(&self) -> Option<f64> {
+        RoundClipNorm::from_digest(self.digest).map(RoundClipNorm::get)
+    }
+
+    /// Returns the same tensors and settings with a [`RoundClipNorm`].
+    pub fn with_clip_norm(&self, clip_norm: f64) -> Result<Self, ModelFileError> {
+        let rounded =
+            RoundClipNorm::new(clip_norm).ok_or(ModelFileError::ClipNormOutOfRange(clip_norm))?;
+        let settings = rounded.join_settings(self.settings().unwrap_or_default());
+        Self::from_tensors(self.parse_tensors()?, &settings)
+    }
+
+    /// Returns the model with every float tensor of 16 bits or more in `dtype`. A finite value beyond that
+    /// type's range becomes its largest. Unless nothing changes, the result has another digest.
+    pub fn convert_floats(&self, dtype: DataType) -> Result<Self, ModelFileError> {
+        if matches!(dtype, DataType::Int32 | DataType::Int64) {
+            return Err(ModelFileError::NotFloatType(dtype));
+        }
+        let (mut tensors, mut converted) = (self.parse_tensors()?, Vec::new());
+        tensors.retain(|raw| {
+            let values =
+                (raw.to_tensor().ok()).and_then(|tensor| tensor.values.convert_floats(dtype));
+            values
+                .map(|values| converted.push(Tensor::new(&raw.name, &raw.shape[..], values)))
+                .is_none()
+        });
+        tensors.extend(converted.iter().map(RawTensor::from));
+        Self::from_tensors(tensors, self.settings.as_deref().unwrap_or_default())
     }
 
     /// Returns the tensors in ascending order of name. Fails unless this is a safetensors file.

@@ -56,7 +56,13 @@ impl NoisePlan {
         version: Version,
     ) -> Result<Self, SchemaError> {
         let min_member_count = parameters.get_min_member_count();
-        let sigma_per_radius = parameters.noise_multiplier / f64::from(min_member_count).sqrt();
+        let scalar_count = parameters.metrics.len() as f64 + 1.0;
+        let mut sigma_per_radius = parameters.noise_multiplier / f64::from(min_member_count).sqrt();
+        // Without tensors, the scalars share the whole cost of a round.
+        let (has_tensors, mut log_scalar_ratio) = (float_count > 0.0, LOG_SCALAR_NOISE_RATIO);
+        if !has_tensors {
+            (sigma_per_radius, log_scalar_ratio) = (sigma_per_radius * scalar_count.sqrt(), 0);
+        }
         let min_radius = RADIUS_FACTOR * float_count.sqrt().max(parameters.max_weight.into());
         let min_sigma = (min_radius.max(MIN_RADIUS) * sigma_per_radius).ceil() as u64;
         let tensor_log_sigma = min_sigma.next_power_of_two().ilog2().max(MIN_LOG_SIGMA);
@@ -65,12 +71,11 @@ impl NoisePlan {
 
         // Without a run of scalars, the tensors' noise dominates their bound. So they are scaled up to
         // half of that noise, or one hostile upload could cancel many members' weights.
-        let scalar_count = parameters.metrics.len() as f64 + 1.0;
-        let scalar_sigma = sigma * compute_sigma(LOG_SCALAR_NOISE_RATIO);
+        let scalar_sigma = sigma * compute_sigma(log_scalar_ratio);
         let scalar_norm = scalar_count.sqrt() * (radius + TAIL * scalar_sigma);
         let max_scalar_norm = (sigma * float_count.sqrt()).min(MAX_VALUE.into()) / 2.0;
         let (log_gain, log_step) = match version {
-            Version::V3 => (0, tensor_log_sigma - LOG_COARSE_SIGMA),
+            Version::V3 if has_tensors => (0, tensor_log_sigma - LOG_COARSE_SIGMA),
             _ => (((max_scalar_norm / scalar_norm) as u64).max(1).ilog2(), 0),
         };
         let plan = Self {
@@ -80,7 +85,7 @@ impl NoisePlan {
             float_count,
             scalar_count,
             tensor_log_sigma,
-            scalar_log_sigma: tensor_log_sigma + LOG_SCALAR_NOISE_RATIO + log_gain,
+            scalar_log_sigma: tensor_log_sigma + log_scalar_ratio + log_gain,
             log_step,
         };
         let max_noise = MAX_SIGMA_COUNT * compute_sigma(plan.scalar_log_sigma);
@@ -93,6 +98,9 @@ impl NoisePlan {
     /// Bounds the squared norm of the rounded tensors, except with probability 2^-72. `encode`
     /// replaces an update above it, so the guarantee has no exception.
     pub(crate) fn compute_squared_sensitivity(&self) -> f64 {
+        if self.float_count == 0.0 {
+            return 0.0;
+        }
         let deviation = TAIL * (self.radius + self.float_count.sqrt() / 2.0);
         self.radius * self.radius + self.float_count / 4.0 + deviation
     }

@@ -482,7 +482,7 @@ fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(
             maximum,
         });
     }
-    if parameters.tensors.is_empty() {
+    if parameters.tensors.is_empty() && (parameters.metrics.is_empty() || version != Version::V3) {
         return Err(SchemaError::NoTensors);
     }
     Ok(())

@@ -101,3 +101,38 @@ macro_rules! implement_values {
 }
 
 implement_values!(BFloat16: bf16, Float16: f16, Float32: f32, Float64: f64, Int32: i32, Int64: i64);
+
+impl Values<'_> {
+    /// Rounds floats to `dtype`, or returns `None` if either side has integers. A finite value stays finite.
+    /// The 16-bit types go through `f32`, because the conversion from `f64` differs between processors.
+    pub fn convert_floats(&self, dtype: DataType) -> Option<Values<'static>> {
+        fn convert<T: Copy + Into<f64>>(values: &[T], dtype: DataType) -> Option<Values<'static>> {
+            let floats = values.iter().map(|&value| value.into());
+            let narrow = |max: f32| {
+                let max = f64::from(max);
+                (floats.clone()).map(move |value: f64| match value.is_finite() {
+                    true => value.clamp(-max, max) as f32,
+                    false => value as f32,
+                })
+            };
+            Some(match dtype {
+                DataType::BFloat16 => {
+                    Vec::from_iter(narrow(bf16::MAX.into()).map(bf16::from_f32)).into()
+                }
+                DataType::Float16 => {
+                    Vec::from_iter(narrow(f16::MAX.into()).map(f16::from_f32)).into()
+                }
+                DataType::Float32 => Vec::from_iter(narrow(f32::MAX)).into(),
+                DataType::Float64 => Vec::from_iter(floats).into(),
+                DataType::Int32 | DataType::Int64 => return None,
+            })
+        }
+        match self {
+            Self::BFloat16(values) => convert(values, dtype),
+            Self::Float16(values) => convert(values, dtype),
+            Self::Float32(values) => convert(values, dtype),
+            Self::Float64(values) => convert(values, dtype),
+            Self::Int32(_) | Self::Int64(_) => None,
+        }
+    }
+}

@@ -10,7 +10,7 @@ use onesum_protocol::{Document, EpochChain, ModelDigest, RoundNumber, Task, Trus
 use onesum_tensors::{ModelFile, Schema};
 use serde::{Deserialize, Serialize};
 
-use crate::{LineageError, Optimizer};
+use crate::{LineageError, Optimizer, Publication};
 
 pub(crate) const MANIFEST_FILE: &str = "lineage.json";
 pub(crate) const SCHEMA_FILE: &str = "schema.json";
@@ -21,7 +21,7 @@ pub(crate) const INITIAL_MODEL_FILE: &str = "initial.safetensors";
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint.bin";
 pub(crate) const ROUNDS_DIRECTORY: &str = "rounds";
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Above the largest model, sum and checkpoint, and a manifest of a million rounds.
 const MAX_FILE_BYTES: usize = 1 << 30;
@@ -50,6 +50,9 @@ pub(crate) enum Event {
         optimizer: Optimizer,
         settings: String,
     },
+    Publication {
+        publication: Publication,
+    },
     Start {
         round: RoundNumber,
     },
@@ -70,6 +73,8 @@ pub(crate) enum Event {
     SimulatedSum {
         round: RoundNumber,
         member_count: u32,
+        #[serde(default)]
+        round_model_digest: ModelDigest,
     },
 }
 

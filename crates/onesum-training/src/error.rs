@@ -29,6 +29,14 @@ pub enum LineageError {
         "{0} is invalid; expected a learning_rate and an epsilon from 1e-30 to 1e30, and a momentum and betas from 0 to below 1"
     )]
     InvalidOptimizer(Optimizer),
+    #[error(
+        "adaptive clipping has quantile {quantile} and learning_rate {learning_rate}; expected a quantile between 0 and 1, and a learning_rate from 0 to 1"
+    )]
+    InvalidClipping { quantile: f64, learning_rate: f64 },
+    #[error(
+        "adaptive clipping needs a schema of version 3 with a clip_norm and the metric is_clipped"
+    )]
+    FixedClipNorm,
     #[error("the initial model's tensor {name:?} {defect}")]
     UnusableTensor { name: String, defect: &'static str },
     #[error("{} has no lineage yet, so it needs an initial model", .0.display())]

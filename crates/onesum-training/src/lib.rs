@@ -7,6 +7,7 @@
 mod archive;
 mod error;
 mod optimizer;
+mod publication;
 mod replay;
 mod training;
 mod verification;
@@ -14,5 +15,6 @@ mod weights;
 
 pub use error::LineageError;
 pub use optimizer::Optimizer;
+pub use publication::{AdaptiveClipping, HalfType, Publication};
 pub use training::Training;
 pub use verification::{ModelReport, OptimizerUse, VerifyOptions, verify_model};

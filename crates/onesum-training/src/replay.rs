@@ -11,7 +11,7 @@ use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
 use crate::archive::{Archive, Event, Step, build_outcome_name, build_sum_name};
 use crate::weights::Weights;
-use crate::{LineageError, Optimizer};
+use crate::{LineageError, Optimizer, Publication};
 
 pub(crate) struct Replay {
     pub(crate) archive: Archive,
@@ -20,6 +20,8 @@ pub(crate) struct Replay {
     pub(crate) state: State,
     /// The model of `state`.
     pub(crate) model: ModelFile,
+    /// That model as devices get it.
+    pub(crate) published_model: ModelFile,
     schema: Schema,
     initial_model: ModelFile,
 }
@@ -32,7 +34,10 @@ pub(crate) struct State {
     pub(crate) next_round: Option<RoundNumber>,
     pub(crate) optimizer: Optimizer,
     pub(crate) settings: String,
-    /// Those of the initial model and of each step.
+    pub(crate) publication: Publication,
+    /// Present with adaptive clipping. A published model has it rounded.
+    clip_norm: Option<f64>,
+    /// Those of the initial model and of each step's published one.
     model_digests: BTreeSet<[u8; 32]>,
     weights: Weights,
 }
@@ -56,10 +61,13 @@ impl Replay {
                 next_round: None,
                 optimizer: Optimizer::DEFAULT,
                 settings: model.settings().unwrap_or_default().into(),
+                publication: Publication::default(),
+                clip_norm: None,
                 model_digests: [model.digest().0].into(),
                 weights: Weights::from_model(&schema, &model)?,
             },
             initial_model: model.clone(),
+            published_model: model.clone(),
             model,
             archive,
             schema,
@@ -100,6 +108,12 @@ impl Replay {
                 }
                 (self.state.optimizer, self.state.settings) = (optimizer, settings.clone());
             }
+            Event::Publication { publication } => {
+                publication.check(&self.schema)?;
+                let clip_norm = self.state.clip_norm.or(self.schema.parameters().clip_norm);
+                self.state.clip_norm = publication.clipping.and(clip_norm);
+                self.state.publication = publication;
+            }
             Event::Start { round } if self.state.next_round.is_none() => {
                 self.state.next_round = Some(round)
             }
@@ -128,11 +142,17 @@ impl Replay {
             // Without weight the mean is zero, which would still move a model by its momentum.
             if mean.total_weight > 0 {
                 self.state.weights.apply_mean(&self.state.optimizer, mean);
+                self.state.clip_norm = (self.state.publication.clipping.zip(self.state.clip_norm))
+                    .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
             }
         }
         self.state.step_count += 1;
         self.model = (self.state.weights).build_model(&self.initial_model, &self.state.settings)?;
-        self.state.model_digests.insert(self.model.digest().0);
+        self.published_model =
+            (self.state.publication).build_file(&self.model, self.state.clip_norm)?;
+        self.state
+            .model_digests
+            .insert(self.published_model.digest().0);
         Ok(mean)
     }
 
@@ -158,7 +178,10 @@ impl Replay {
             .build_model(&self.initial_model, &state.settings))
         .ok()?;
         let step = steps.get(state.step_count.checked_sub(1)?)?;
-        (step.model_digest == model.digest()).then(|| (self.state, self.model) = (state, model))
+        let published_model = state.publication.build_file(&model, state.clip_norm).ok()?;
+        (step.model_digest == model.digest()).then(|| {
+            (self.state, self.model, self.published_model) = (state, model, published_model)
+        })
     }
 
     /// It covers what the state's tensors must match. A new layout of the state needs a new context.
@@ -168,7 +191,7 @@ impl Replay {
             self.initial_model.digest(),
             Digest::hash_bytes(bytes),
         );
-        Digest::hash_in_context("onesum v1 training checkpoint", &parts)
+        Digest::hash_in_context("onesum v2 training checkpoint", &parts)
     }
 
     /// Checks that `event` is what happened to `round`, and returns its mean.
@@ -181,58 +204,76 @@ impl Replay {
             round,
             reason: reason.into(),
         };
-        let (values, member_count) = match (event, self.trust.as_ref().map(|trust| &trust.task)) {
-            (Event::Skip { .. }, _) => return Ok(None),
-            (&Event::SimulatedSum { member_count, .. }, None) => {
-                let bytes = self.archive.read_bytes(&build_sum_name(round))?;
+        let (values, member_count, model_digest) =
+            match (event, self.trust.as_ref().map(|trust| &trust.task)) {
+                (Event::Skip { .. }, _) => return Ok(None),
                 (
-                    bytes
-                        .as_chunks()
-                        .0
-                        .iter()
-                        .copied()
-                        .map(i64::from_le_bytes)
-                        .collect(),
-                    member_count,
-                )
-            }
-            (&Event::Gap { next_round, .. }, Some(task)) => {
-                let mut ends = std::iter::successors(Gap::find(task, round), |gap| {
-                    Gap::find(task, gap.next_round)
-                });
-                return match ends.any(|gap| gap.next_round == next_round) {
-                    true => Ok(None),
-                    false => Err(reject("the chain has no such gap")),
-                };
-            }
-            (Event::Abort { .. }, Some(task)) => {
-                return match self
-                    .load_linked_outcome(task, round)?
-                    .outcome()
-                    .verdict
-                    .abort_reason()
-                {
-                    Some(_) => Ok(None),
-                    None => Err(reject("it is recorded as aborted, but was published")),
-                };
-            }
-            (Event::Sum { .. }, Some(task)) => {
-                let outcome = self.load_linked_outcome(task, round)?;
-                self.schema.check_encoding(outcome.round().task())?;
-                let model_digest = outcome.outcome().model_digest;
-                if !self.has_model(model_digest) {
-                    return Err(LineageError::ForeignModel {
-                        round,
-                        model_digest,
-                    });
+                    &Event::SimulatedSum {
+                        member_count,
+                        round_model_digest,
+                        ..
+                    },
+                    None,
+                ) => {
+                    let bytes = self.archive.read_bytes(&build_sum_name(round))?;
+                    (
+                        bytes
+                            .as_chunks()
+                            .0
+                            .iter()
+                            .copied()
+                            .map(i64::from_le_bytes)
+                            .collect(),
+                        member_count,
+                        round_model_digest,
+                    )
                 }
-                let sum = (outcome.verify_sum(&self.archive.read_bytes(&build_sum_name(round))?))
+                (&Event::Gap { next_round, .. }, Some(task)) => {
+                    let mut ends = std::iter::successors(Gap::find(task, round), |gap| {
+                        Gap::find(task, gap.next_round)
+                    });
+                    return match ends.any(|gap| gap.next_round == next_round) {
+                        true => Ok(None),
+                        false => Err(reject("the chain has no such gap")),
+                    };
+                }
+                (Event::Abort { .. }, Some(task)) => {
+                    return match self
+                        .load_linked_outcome(task, round)?
+                        .outcome()
+                        .verdict
+                        .abort_reason()
+                    {
+                        Some(_) => Ok(None),
+                        None => Err(reject("it is recorded as aborted, but was published")),
+                    };
+                }
+                (Event::Sum { .. }, Some(task)) => {
+                    let outcome = self.load_linked_outcome(task, round)?;
+                    self.schema.check_encoding(outcome.round().task())?;
+                    let model_digest = outcome.outcome().model_digest;
+                    if !self.has_model(model_digest) {
+                        return Err(LineageError::ForeignModel {
+                            round,
+                            model_digest,
+                        });
+                    }
+                    let sum = (outcome
+                        .verify_sum(&self.archive.read_bytes(&build_sum_name(round))?))
                     .map_err(|cause| LineageError::InvalidRound { round, cause })?;
-                (sum.into_values(), outcome.outcome().members.count)
-            }
-            _ => return Err(LineageError::Simulated),
-        };
-        Ok(Some(self.schema.decode_round(&values, member_count)?))
+                    (
+                        sum.into_values(),
+                        outcome.outcome().members.count,
+                        model_digest,
+                    )
+                }
+                _ => return Err(LineageError::Simulated),
+            };
+        Ok(Some(self.schema.decode_for_model(
+            &values,
+            Some(member_count),
+            model_digest,
+        )?))
     }
 
     /// The archive lacks the previous outcome only before its first round, and after a skipped one.

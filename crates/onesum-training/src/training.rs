@@ -18,7 +18,7 @@ use crate::archive::{
 };
 use crate::replay::Replay;
 use crate::weights::Weights;
-use crate::{LineageError, Optimizer};
+use crate::{LineageError, Optimizer, Publication};
 
 /// A model in training, with its archive. Each change is durable when its call returns. Calls block.
 pub struct Training {
@@ -76,6 +76,16 @@ impl Training {
         &self.replay.model
     }
 
+    /// The latest model as devices get it: see [`Self::record_publication`].
+    pub fn published_model(&self) -> &ModelFile {
+        &self.replay.published_model
+    }
+
+    /// How the next model is published.
+    pub fn publication(&self) -> Publication {
+        self.replay.state.publication
+    }
+
     /// The optimizer of the next sum.
     pub fn optimizer(&self) -> Optimizer {
         self.replay.state.optimizer
@@ -91,7 +101,7 @@ impl Training {
         self.replay.state.next_round
     }
 
-    /// Whether `digest` is that of a model of this lineage.
+    /// Whether `digest` is that of a published model of this lineage.
     pub fn has_model(&self, digest: ModelDigest) -> bool {
         self.replay.has_model(digest)
     }
@@ -116,6 +126,15 @@ impl Training {
             None,
         )
         .map(drop)
+    }
+
+    /// Sets the float type and the clipping of later published models. Adaptive clipping starts at the
+    /// schema's `clip_norm`.
+    pub fn record_publication(&mut self, publication: Publication) -> Result<(), LineageError> {
+        if publication != self.publication() {
+            self.record_event(Event::Publication { publication }, &[], None)?;
+        }
+        Ok(())
     }
 
     /// Names the first round that is trained on this lineage.
@@ -160,6 +179,7 @@ impl Training {
         round: RoundNumber,
         sum: &[i64],
         member_count: u32,
+        round_model_digest: ModelDigest,
     ) -> Result<Option<WeightedMean>, LineageError> {
         let bytes = Vec::from_iter(sum.iter().map(|value| value.to_le_bytes()));
         let files = [(build_sum_name(round), bytes.as_flattened())];
@@ -167,6 +187,7 @@ impl Training {
             Event::SimulatedSum {
                 round,
                 member_count,
+                round_model_digest,
             },
             &files,
             None,

@@ -148,7 +148,10 @@ impl ModelReport {
                     reason: format!("the trainer says {reason:?}"),
                 });
             }
-            Event::Configuration { .. } | Event::Start { .. } | Event::SimulatedSum { .. } => {}
+            Event::Configuration { .. }
+            | Event::Publication { .. }
+            | Event::Start { .. }
+            | Event::SimulatedSum { .. } => {}
         }
         Ok(())
     }
@@ -162,12 +165,23 @@ struct Difference {
     index: usize,
 }
 
-/// Returns `None` if `tensors` have the bits of the replay's model.
+/// Returns `None` if `tensors` have the bits of the replay's model. Tensors in the types of the published
+/// model are compared with that.
 fn compare_tensors(
     tensors: &[RawTensor<'_>],
     replay: &Replay,
 ) -> Result<Option<Difference>, LineageError> {
-    let expected = replay.model.parse_tensors()?;
+    let list_types = |tensors: &[RawTensor<'_>]| {
+        BTreeMap::from_iter(
+            tensors
+                .iter()
+                .map(|tensor| (tensor.name.clone(), tensor.dtype.clone())),
+        )
+    };
+    let mut expected = replay.published_model.parse_tensors()?;
+    if list_types(&expected) != list_types(tensors) {
+        expected = replay.model.parse_tensors()?;
+    }
     let mut remaining: BTreeMap<_, _> =
         (expected.iter().map(|tensor| (&tensor.name, tensor))).collect();
     let mut difference = None;

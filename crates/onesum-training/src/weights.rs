@@ -1,9 +1,7 @@
 //! The trained tensors of a model, in 64 bits, so that steps below a 16-bit model's precision accumulate.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_tensors::{
-    DataType, ModelFile, RawTensor, Schema, Tensor, Values, WeightedMean, bf16, f16,
-};
+use onesum_tensors::{DataType, ModelFile, RawTensor, Schema, Tensor, Values, WeightedMean};
 
 use crate::optimizer::Moments;
 use crate::{LineageError, Optimizer};
@@ -104,26 +102,14 @@ impl Elements {
         }
     }
 
-    /// The 16-bit types go through `f32`, because the conversion from `f64` differs between processors.
     fn round_to(&self, dtype: DataType) -> Values<'_> {
-        fn narrow<T: Copy, U>(values: &[T], convert: impl Fn(T) -> U) -> Vec<U> {
-            values.iter().map(|&value| convert(value)).collect()
-        }
         match (self, dtype) {
-            (Self::Floats(values), DataType::BFloat16) => {
-                narrow(values, |value| bf16::from_f32(value as f32)).into()
+            (Self::Floats(values), _) => (Values::from(&values[..]).convert_floats(dtype))
+                .expect("from_model has compared the kinds"),
+            (Self::Integers(values), DataType::Int32) => {
+                let narrow = |&value: &i64| value.clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+                Vec::from_iter(values.iter().map(narrow)).into()
             }
-            (Self::Floats(values), DataType::Float16) => {
-                narrow(values, |value| f16::from_f32(value as f32)).into()
-            }
-            (Self::Floats(values), DataType::Float32) => {
-                narrow(values, |value| value as f32).into()
-            }
-            (Self::Floats(values), _) => values[..].into(),
-            (Self::Integers(values), DataType::Int32) => narrow(values, |value| {
-                value.clamp(i32::MIN.into(), i32::MAX.into()) as i32
-            })
-            .into(),
             (Self::Integers(values), _) => values[..].into(),
         }
     }

@@ -1,6 +1,7 @@
 """Verifiable secure aggregation: submit masked updates, and fetch and verify their exact sum."""
 
 from onesum._native import (
+    AdaptiveClipping,
     MIN_MEMBER_COUNT,
     CheckIn,
     CheckReport,
@@ -68,6 +69,7 @@ from onesum.simulation import Simulation
 from onesum.trainer import Trainer
 
 __all__ = [
+    "AdaptiveClipping",
     "MIN_MEMBER_COUNT",
     "CheckIn",
     "CheckReport",

@@ -142,8 +142,8 @@ class Simulation:
             if number > self._round_number:
                 self._open_round(number)
 
-    def _finish_round(self) -> tuple[NDArray[np.int64], int]:
-        """Returns the open round's sum and member count, and opens the next round."""
+    def _finish_round(self) -> tuple[NDArray[np.int64], int, ModelFile | None]:
+        """Returns the open round's sum, member count and model, and opens the next round."""
         if self._run_device is not None:
             with ThreadPoolExecutor(self._thread_count) as executor:
                 map_devices = executor.map if self._thread_count > 1 else map
@@ -151,6 +151,6 @@ class Simulation:
         with self._condition:
             if self._run_device is None:
                 self._condition.wait_for(lambda: len(self._member_ids) >= len(self.devices))
-            result = self._sum, len(self._member_ids)
+            result = self._sum, len(self._member_ids), self._models.get(self._round_number)
             self._open_round(self._round_number + 1)
         return result

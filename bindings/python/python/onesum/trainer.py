@@ -9,6 +9,7 @@ from contextlib import suppress
 from numpy.typing import ArrayLike
 
 from onesum._native import (
+    AdaptiveClipping,
     Client,
     Lineage,
     ModelFile,
@@ -38,7 +39,8 @@ class Trainer:
     """Publishes models, applies each round's verified mean, and records the model's lineage.
 
     It may be killed at any time. A trainer on the same `state_directory` continues the lineage,
-    ignores `initial_model`, and keeps the recorded `optimizer` and `settings` unless it gets others.
+    ignores `initial_model`, and keeps the recorded `optimizer`, `settings`, `clipping` and
+    `published_dtype` unless it gets others.
     The mean of round N is first in the model of round N + `lead_round_count`. Each round's
     target and durations default to the task's.
     """
@@ -52,6 +54,8 @@ class Trainer:
         initial_model: Mapping[str, ArrayLike] | ModelFile | None = None,
         optimizer: Optimizer | None = None,
         settings: str | None = None,
+        clipping: AdaptiveClipping | None = None,
+        published_dtype: str | None = None,
         lead_round_count: int = 3,
         target_member_count: int | None = None,
         duration_seconds: int | None = None,
@@ -77,11 +81,17 @@ class Trainer:
             "max_duration_seconds": max_duration_seconds,
         }
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
+        self._lineage.record_publication(published_dtype, clipping)
 
     @property
     def model(self) -> ModelFile:
         """The latest model. `onesum verify-model` takes its `to_bytes()`."""
         return self._lineage.model
+
+    @property
+    def published_model(self) -> ModelFile:
+        """The latest model as devices get it, with its `published_dtype` and its clip norm."""
+        return self._lineage.published_model
 
     @property
     def sum_count(self) -> int:
@@ -146,7 +156,7 @@ class Trainer:
             if coming_number not in schedule.model_digests and self._has_own_schema(coming_number):
                 # The schedule may be out of date. The round's outcome names its model.
                 with suppress(ModelConflictError, RoundClosedError):
-                    client.publish_model(coming_number, self.model, **self._round_plan)
+                    client.publish_model(coming_number, self.published_model, **self._round_plan)
         if isinstance(client, Simulation):
             return self._lineage.record_simulated_round(number, *client._finish_round())
         return self._lineage.record_round(client, number, _SCHEDULE_INTERVAL_SECONDS)

@@ -23,6 +23,12 @@ pub struct Arguments {
     /// A text file with the training settings of a safetensors model
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
+    /// Publish the floats of a safetensors model in this type, such as float16 or bfloat16
+    #[arg(long, value_name = "TYPE")]
+    dtype: Option<onesum_tensors::DataType>,
+    /// Replace the schema's clip_norm for a safetensors model
+    #[arg(long, value_name = "NORM")]
+    clip_norm: Option<f64>,
     /// The open round or one of the next 64; repeatable [default: the first that has no model]
     #[arg(long = "round", value_name = "ROUND", value_parser = parse_round)]
     rounds: Vec<RoundNumber>,
@@ -49,8 +55,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let settings = (arguments.settings.as_ref())
             .map(|path| read_text_file(path, max_size))
             .transpose()?;
-        let model = ModelFile::import(read_file(&arguments.model, max_size)?, settings.as_deref())
-            .with_context(|| format!("cannot publish {}", arguments.model.display()))?;
+        let mut model =
+            ModelFile::import(read_file(&arguments.model, max_size)?, settings.as_deref())
+                .with_context(|| format!("cannot publish {}", arguments.model.display()))?;
+        if let Some(dtype) = arguments.dtype {
+            model = model
+                .convert_floats(dtype)
+                .context("cannot apply --dtype")?;
+        }
+        if let Some(clip_norm) = arguments.clip_norm {
+            model = model
+                .with_clip_norm(clip_norm)
+                .context("cannot apply --clip-norm")?;
+        }
         let model_digest = model.digest();
         let mut rounds = arguments.rounds;
         if rounds.is_empty() {

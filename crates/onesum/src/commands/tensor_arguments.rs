@@ -171,7 +171,12 @@ impl MeanWriter<'_> {
             .clone()
             .accept_unbounded_weight(self.arguments.accept_unbounded_weight);
         schema.check_encoding(result.outcome.round().task())?;
-        let mean = schema.decode_round(sum.values(), result.outcome.outcome().members.count)?;
+        let outcome = result.outcome.outcome();
+        let mean = schema.decode_for_model(
+            sum.values(),
+            Some(outcome.members.count),
+            outcome.model_digest,
+        )?;
         write_file_atomically(path, &format_safetensors(&mean.tensors)?)?;
         Ok(Some(MeanSummary {
             total_weight: mean.total_weight,

@@ -1,0 +1,149 @@
+//! A model's own clip norm, its 16-bit form, and schemas that have only metrics.
+
+use std::collections::BTreeMap;
+
+use onesum_protocol::{ModelDigest, SigningKey};
+use onesum_tensors::{
+    DataType, Model, ModelFile, Schema, SchemaError, Tensor, Values, WeightedMean, f16,
+};
+use serde_json::json;
+
+const LENGTH: usize = 400;
+
+fn build_schema(noise_multiplier: f64) -> Schema {
+    let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": 1, "clip_norm": 1,
+        "noise_multiplier": noise_multiplier, "metrics": {"is_clipped": 1},
+        "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
+    Schema::from_json(&text.to_string()).unwrap()
+}
+
+fn build_model() -> ModelFile {
+    let tensors = [
+        Tensor::new("weights", [3], vec![0.1_f32, 1e6, f32::NEG_INFINITY]),
+        Tensor::new("count", [], vec![70_000_i64]),
+    ];
+    ModelFile::from_tensors(&tensors, "rate = 1").unwrap()
+}
+
+/// Returns the mean of `member_count` updates, each with `metrics` and a change of norm `norm`.
+fn compute_mean(
+    schema: &Schema,
+    model: ModelDigest,
+    (norm, metrics): (f64, &BTreeMap<String, f64>),
+    member_count: u32,
+) -> WeightedMean {
+    let change = [Tensor::new("weights", [LENGTH], vec![norm / 20.0; LENGTH])];
+    let change = &change[..schema.parameters().tensors.len()];
+    let (mut sum, key) = (vec![0; schema.dimension()], SigningKey::generate());
+    for _ in 0..member_count {
+        let update =
+            (schema.encode_with_metrics(change, metrics, 1, &key, Model::Digest(model))).unwrap();
+        (sum.iter_mut().zip(&update.values)).for_each(|(sum, &value)| *sum += i64::from(value));
+    }
+    schema
+        .decode_for_model(&sum, Some(member_count), model)
+        .unwrap()
+}
+
+#[test]
+fn the_digest_alone_gives_the_clip_norm_of_encoding_and_decoding() {
+    for (noise_multiplier, member_count, tolerance) in [(0.0, 1, 1e-4), (0.5, 1_000, 0.05)] {
+        let schema = build_schema(noise_multiplier);
+        for (clip_norm, norm) in [(0.25_f64, 0.125), (0.25, 0.5), (64.0, 40.0), (64.0, 100.0)] {
+            let digest = build_model().with_clip_norm(clip_norm).unwrap().digest();
+            let mean = compute_mean(&schema, digest, (norm, &BTreeMap::new()), member_count);
+            let Values::Float64(values) = &mean.tensors[0].values else {
+                panic!("the schema has float64");
+            };
+            let actual = values.iter().sum::<f64>() / 20.0;
+            assert!(
+                (actual / clip_norm.min(norm) - 1.0).abs() < tolerance,
+                "{actual} for {clip_norm} and {norm}"
+            );
+            let error = mean.metrics["is_clipped"] - f64::from(norm > clip_norm);
+            assert!(error.abs() < tolerance, "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_clip_norm_changes_the_digest_and_leaves_the_trainers_settings() {
+    let model = build_model();
+    let clipped = model.with_clip_norm(0.3).unwrap();
+    let downloaded = ModelFile::from_bytes(clipped.as_bytes().clone()).unwrap();
+    assert_eq!(
+        (model.clip_norm(), downloaded.clip_norm()),
+        (None, Some(0.30078125))
+    );
+    assert_eq!(
+        (downloaded.digest(), downloaded.settings()),
+        (clipped.digest(), Some("rate = 1"))
+    );
+    assert_eq!(clipped.digest().0[26..], *b"clip\x9a\x3e");
+    let other = clipped.with_clip_norm(0.5).unwrap();
+    assert_ne!(other.digest().0[..26], clipped.digest().0[..26]);
+    assert_eq!(other.digest(), model.with_clip_norm(0.5).unwrap().digest());
+    for clip_norm in [0.0, -1.0, f64::NAN, 1e31] {
+        assert!(
+            model
+                .with_clip_norm(clip_norm)
+                .unwrap_err()
+                .to_string()
+                .contains("clip_norm is")
+        );
+    }
+}
+
+#[test]
+fn a_model_in_16_bits_has_the_digest_of_its_rounded_tensors() {
+    let halved = build_model().convert_floats(DataType::Float16).unwrap();
+    let tensors = [
+        Tensor::new(
+            "weights",
+            [3],
+            vec![f16::from_f32(0.1), f16::MAX, f16::NEG_INFINITY],
+        ),
+        Tensor::new("count", [], vec![70_000_i64]),
+    ];
+    let expected = Model::Tensors {
+        tensors: &tensors,
+        settings: b"rate = 1",
+    };
+    assert_eq!(halved.digest(), expected.compute_digest().unwrap());
+    let clipped = build_model().with_clip_norm(2.0).unwrap();
+    assert_eq!(
+        clipped
+            .convert_floats(DataType::BFloat16)
+            .unwrap()
+            .clip_norm(),
+        Some(2.0)
+    );
+}
+
+#[test]
+fn a_schema_of_metrics_alone_spends_its_whole_privacy_cost_on_them() {
+    let parse_schema = |noise_multiplier: f64, metrics| {
+        let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": 1,
+            "noise_multiplier": noise_multiplier, "metrics": metrics, "tensors": []});
+        Schema::from_json(&text.to_string())
+    };
+    assert_eq!(parse_schema(0.0, json!({})), Err(SchemaError::NoTensors));
+    let metrics = BTreeMap::from([("accuracy".into(), 0.25), ("loss".into(), 0.75)]);
+    let measure_error = |schema: &Schema| {
+        let mean = compute_mean(schema, ModelDigest::NONE, (0.0, &metrics), 1_000);
+        mean.metrics["accuracy"] - 0.25
+    };
+    let clips = json!({"accuracy": 1, "loss": 1});
+    assert!(measure_error(&parse_schema(0.0, clips.clone()).unwrap()).abs() < 2e-3);
+
+    let schema = parse_schema(2.0, clips).unwrap();
+    let zcdp = schema.compute_guarantee(1, 0.0).unwrap().zcdp;
+    assert!((zcdp * 8.0 - 1.0).abs() < 0.01, "{zcdp}");
+    // Each of the three scalars has a deviation of 2 * sqrt(3) in the sum, and the weight adds 3% to the error.
+    let variance = (0..100)
+        .map(|_| measure_error(&schema).powi(2))
+        .sum::<f64>()
+        / 100.0;
+    let ratio = variance.sqrt() / (1.03 * 2.0 * 3_f64.sqrt() / 1_000.0);
+    assert!((0.6..1.45).contains(&ratio), "{ratio}");
+}
