@@ -44,6 +44,7 @@ mod staging_memory;
 mod stale_view;
 mod store_commands;
 mod store_faults;
+mod task_lifecycle;
 mod tasks;
 mod validation;
 mod volume_labels;

@@ -18,7 +18,7 @@ use crate::Settings;
 const FIRST_RECOVERED_ROUND: RoundNumber = RoundNumber(1_000_000_001);
 
 /// Creates a task in the log of `first`, and returns the same deployment as that task sees it.
-async fn create_later_task(first: &Cluster, name: &str, dimension: u32) -> Cluster {
+pub(super) async fn create_later_task(first: &Cluster, name: &str, dimension: u32) -> Cluster {
     let (quorum, fixture) = (first.enclave.connect(), &first.enclave.fixture);
     let fixture = create_task(&quorum, fixture, name, |spec| spec.dimension = dimension).await;
     let trust = Trust {
@@ -44,20 +44,28 @@ async fn create_later_task(first: &Cluster, name: &str, dimension: u32) -> Clust
 pub(super) async fn wait_for_task(node: &TestNode, cluster: &Cluster) -> TestNode {
     let task_id = cluster.trust().task.id();
     let runtime = wait_for_value(async || node.tasks.find_runtime(Some(task_id))).await;
-    let base_path = cluster.trust().build_base_path().unwrap();
     let handle = TestNode {
+        state: Arc::downgrade(&runtime),
+        ..connect_task(node, cluster)
+    };
+    wait_for_value(async || handle.get(api::CURRENT_ROUND_PATH).await.ok()).await;
+    handle
+}
+
+/// Returns a handle that sends the requests of the task of `cluster` to `node`. It has no `state`.
+pub(super) fn connect_task(node: &TestNode, cluster: &Cluster) -> TestNode {
+    let base_path = cluster.trust().build_base_path().unwrap();
+    TestNode {
         address: node.address,
         url: format!("http://{}{base_path}", node.address),
         base_path,
         tasks: node.tasks.clone(),
-        state: Arc::downgrade(&runtime),
+        state: Default::default(),
         faults: node.faults.clone(),
         shutdown: node.shutdown.clone(),
         task: AbortOnDropHandle::new(tokio::spawn(pending())),
         http: node.http.clone(),
-    };
-    wait_for_value(async || handle.get(api::CURRENT_ROUND_PATH).await.ok()).await;
-    handle
+    }
 }
 
 async fn post_change(node: &TestNode, request: Signed<TaskRequest>) -> Result<TaskEntry, Problem> {

@@ -72,6 +72,31 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
 }
 
 #[test]
+fn retired_receipt_keys_of_many_tasks_fit_the_policy() {
+    use onesum_protocol::{Digest, SigningKey, TaskId};
+    let fixture = Fixture::new(1);
+    let last_rounds = (0..64)
+        .map(|byte| (TaskId(Digest([byte; 32])), RoundNumber(5)))
+        .collect();
+    let mut policy = fixture.trust.draft_policy();
+    for _ in 0..40 {
+        let key = SigningKey::generate().public_key();
+        policy.add_receipt_key(key);
+        policy.retire_receipt_keys(key, &last_rounds);
+    }
+    let [.., older, previous, active] = &policy.receipt_keys[..] else {
+        panic!("the policy has 41 keys");
+    };
+    assert_eq!(active.last_rounds, None);
+    assert_eq!(
+        [&older.last_rounds, &previous.last_rounds],
+        [&Some(last_rounds); 2]
+    );
+    let signed = fixture.sign_policy(|draft| *draft = policy.clone());
+    assert_eq!(signed.verify(fixture.trust.task.links()), Ok(()));
+}
+
+#[test]
 fn an_oversized_policy_is_refused() {
     let signed = FIXTURE.sign_policy(|policy| policy.revoked_certificates = vec![[0; 20]; 1640]);
     assert_eq!(

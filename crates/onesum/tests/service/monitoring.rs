@@ -188,5 +188,11 @@ async fn status_page_shows_the_wait_for_a_model_and_then_the_model() {
     );
     let digest = ModelDigest::hash_model(b"weights").to_string();
     browser.wait_for_text("#model", &digest[..12]);
+
+    service.create_task("de", "--dimension 77").await;
+    browser.wait_for_text("#tasks tr:nth-child(2)", "de\tactive\t1\t0");
+    browser.evaluate_script("document.querySelectorAll('#tasks a')[1].click()");
+    browser.wait_for_text("#node", "task de");
+    browser.wait_for_text("#dimension", "77");
     check_layout(&mut browser, 360, "light");
 }

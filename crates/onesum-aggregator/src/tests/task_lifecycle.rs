@@ -1,0 +1,163 @@
+//! A created task through crashes, a lost ledger and a halt.
+
+use futures::future::join_all;
+use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, TaskRequest};
+use onesum_state::ledger::{Head, build_task_prefix};
+use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
+use onesum_storage::Transaction;
+use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
+use onesum_testing::{wait_for_value, wait_until_async};
+
+use super::halts::wait_for_reason;
+use super::harness::{Cluster, crash};
+use super::tasks::{connect_task, create_later_task, wait_for_task};
+use super::witnesses::{post_witness, witness_outcome};
+
+/// Each write of a creation and of a retirement.
+const STEPS: [(CallKind, &str, Stage); 8] = [
+    (CallKind::PutBlob, "catalogue/", Stage::Creation),
+    (CallKind::Commit, "catalogue/", Stage::Creation),
+    (CallKind::Commit, "head/settings", Stage::Creation),
+    (CallKind::Commit, "head/last-round", Stage::Retirement),
+    (CallKind::Commit, "catalogue/", Stage::Retirement),
+    (CallKind::PutBlob, "catalogue/", Stage::End),
+    (CallKind::Commit, "catalogue/", Stage::End),
+    (CallKind::PutBlob, "outcomes/0/8", Stage::End),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stage {
+    Creation,
+    Retirement,
+    End,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crash_at_any_step_of_a_tasks_life_keeps_its_receipt_and_its_outcomes() {
+    for fault in [Fault::BlockBefore, Fault::BlockAfter] {
+        join_all(STEPS.map(|step| run_crash_scenario(step, fault))).await;
+    }
+}
+
+async fn run_crash_scenario(
+    (kind, fragment, stage): (CallKind, &'static str, Stage),
+    fault: Fault,
+) {
+    let first = Cluster::new(1);
+    let mut node = first.start_node().await;
+    let inject_at = |node: &super::harness::TestNode, current| {
+        (current == stage)
+            .then(|| (node.faults).inject_always(fault, move |call| call.matches(kind, fragment)))
+    };
+    let restart_at = async |handle: Option<onesum_storage::testing::FaultHandle>, node| {
+        let Some(handle) = handle else {
+            return node;
+        };
+        handle.wait_until_triggered().await;
+        crash(node).await;
+        first.start_node().await
+    };
+
+    let handle = inject_at(&node, Stage::Creation);
+    let second = create_later_task(&first, "second", 1).await;
+    node = restart_at(handle, node).await;
+    let task_id = second.trust().task.id();
+    let phones = second
+        .fill_round(&wait_for_task(&node, &second).await, 1)
+        .await;
+
+    let handle = inject_at(&node, Stage::Retirement);
+    let retirement = (second.enclave.fixture).sign_task_request(TaskRequest::Retire {
+        task_id,
+        version: 1,
+    });
+    let quorum = first.enclave.connect();
+    quorum.decide_task_request(&retirement).await.unwrap();
+    node = restart_at(handle, node).await;
+    wait_until_async("the ledger has the retirement", async || {
+        let records = onesum_state::catalogue::read_records(&first.ledger)
+            .await
+            .unwrap();
+        second
+            .read_head()
+            .await
+            .last_round
+            .and(records[&task_id].last_round)
+            .is_some()
+    })
+    .await;
+
+    let handle = inject_at(&node, Stage::End);
+    second.close_round().await;
+    node = restart_at(handle, node).await;
+    wait_until_async("the log has deleted the task", async || {
+        (quorum.fetch_state().await).is_ok_and(|state| !state.state().tasks.contains_key(&task_id))
+    })
+    .await;
+
+    // The stores alone must have all of it.
+    crash(node).await;
+    first.replace_ledger().await;
+    let node = first.start_node().await;
+    let (second_node, mut previous) = (connect_task(&node, &second), None);
+    for round in (1..=DESCRIPTOR_LOOKAHEAD).map(RoundNumber) {
+        let outcome = second.fetch_outcome(&second_node, round).await;
+        outcome.verify_chain(previous.as_ref()).unwrap();
+        previous = Some(outcome);
+    }
+    (second.assert_aborted(&second_node, 1, AbortReason::TooFewMembers)).await;
+    let receipt = wait_for_value(async || second_node.upload(&phones[0]).await.ok()).await;
+    second.assert_receipt(&phones[0], &receipt);
+    assert_eq!(
+        first
+            .count_blobs(&(build_task_prefix(task_id) + "checkpoints"))
+            .await,
+        0
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_permitted_model_assignment_of_a_created_task_returns_to_a_new_ledger() {
+    let mut first = Cluster::new(1);
+    let mut second = create_later_task(&first, "second", 1).await;
+    let node = first.start_node().await;
+    wait_for_task(&node, &second).await;
+    crash(node).await;
+    let model_count = MAX_LEAD_ROUND_COUNT + 1;
+    for round in (1..=model_count).map(RoundNumber) {
+        let put = Head::put_model(Transaction::new(), round, ModelDigest([1; 32]));
+        let _ = second.open_task_ledger().commit(put).await.unwrap();
+    }
+    // A task starts only once a quorum holds its mark.
+    let node = first.start_node().await;
+    wait_for_task(&node, &second).await;
+    crash(node).await;
+
+    first.ledger = MemoryLedger::new().create_snapshot();
+    second.ledger = first.ledger.clone();
+    assert!(first.restore_and_activate(None).await.unwrap());
+    let node = first.start_node().await;
+    wait_for_task(&node, &second).await;
+    assert_eq!(second.read_head().await.models.len() as u64, model_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_halted_task_stops_no_other_and_a_recovery_continues_it() {
+    let mut first = Cluster::new(1);
+    let second = create_later_task(&first, "second", 1).await;
+    let node = first.start_node().await;
+    let second_node = wait_for_task(&node, &second).await;
+    assert!(!first.connect_admin().has_halted_task().await.unwrap());
+    let witness = witness_outcome(&second.enclave.fixture, 7);
+    post_witness(&second_node, &witness).await.unwrap();
+    wait_for_reason(&second_node, "onesum recover").await;
+    assert!(first.connect_admin().has_halted_task().await.unwrap());
+    first.fill_round(&node, 1).await;
+
+    first.recover_task().await;
+    wait_until_async("the task enters the epoch", async || {
+        second.read_head().await.open_round() == RoundNumber(1_000_000_001)
+    })
+    .await;
+    second.fill_round(&second_node, 1).await;
+}
