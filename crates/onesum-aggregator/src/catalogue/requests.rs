@@ -132,8 +132,10 @@ impl CatalogueRequests {
         }
         let state = apply_storage_timeout(self.quorum.fetch_state())
             .await?
-            .map_err(convert_quorum_error)?;
-        (state.state().check_task_request(request)).map_err(reject_change)?;
+            .map_err(StateError::from)?;
+        if let Err(error) = state.state().check_task_request(request) {
+            return Err(self.reject_once_recorded(error).await?);
+        }
         if let TaskRequest::Create { spec, .. } | TaskRequest::Reshape { spec, .. } =
             &request.statement
         {
@@ -168,23 +170,34 @@ impl CatalogueRequests {
             }
         }
         let decision = apply_storage_timeout(self.quorum.decide_task_request(request)).await?;
-        let task_id = decision.map_err(convert_quorum_error)?;
-        self.wait_for_entry(task_id).await
+        let task_id = match decision {
+            Err(QuorumError::InvalidCommand(CommandError::InvalidTaskChange(error))) => {
+                return Err(self.reject_once_recorded(error).await?);
+            }
+            decision => decision.map_err(StateError::from)?,
+        };
+        self.wait_until_recorded().await?;
+        self.find_task(&task_id.to_string()).await
     }
 
-    async fn wait_for_entry(&self, task_id: TaskId) -> RequestResult<TaskEntry> {
+    /// A client that repeats a request after a lost reply then finds its effect in the catalogue.
+    async fn reject_once_recorded(&self, error: TaskChangeError) -> RequestResult<RequestError> {
+        self.wait_until_recorded()
+            .await
+            .map(|()| reject_change(error))
+    }
+
+    /// Waits until the catalogue has every change of the latest state that this node knows.
+    async fn wait_until_recorded(&self) -> RequestResult<()> {
         let state = self.quorum.get_state().ok_or(Unready::Starting)?;
-        let is_first = task_id.0 == state.state().roster.deployment_id;
-        let is_retired =
-            (state.state().tasks.get(&task_id)).is_some_and(|task| task.last_round.is_some());
-        let has_change = |head: &Head| !(is_first && is_retired) || head.last_round.is_some();
-        apply_storage_timeout(self.view.wait_for(has_change)).await?;
+        let first_task = (state.state().tasks).get(&TaskId(state.state().roster.deployment_id));
+        let is_retired = first_task.is_some_and(|task| task.last_round.is_some());
+        let has_retirement = |head: &Head| !is_retired || head.last_round.is_some();
+        apply_storage_timeout(self.view.wait_for(has_retirement)).await?;
         let is_recorded = |loaded: &LoadedRecords| {
-            let changed = list_changed_records(&loaded.records, state.certified());
-            changed.iter().all(|record| record.compute_id() != task_id)
+            list_changed_records(&loaded.records, state.certified()).is_empty()
         };
-        self.wait_for_records(is_recorded).await?;
-        self.find_task(&task_id.to_string()).await
+        self.wait_for_records(is_recorded).await.map(drop)
     }
 
     async fn wait_for_records(
@@ -232,13 +245,6 @@ fn find_entry(head: &Head, loaded: &LoadedRecords, name_or_id: &str) -> Option<T
     }
     let record = onesum_state::catalogue::find_record(&loaded.records, name_or_id)?;
     Some(record.to_entry(&head.map.value))
-}
-
-fn convert_quorum_error(error: QuorumError) -> RequestError {
-    match error {
-        QuorumError::InvalidCommand(CommandError::InvalidTaskChange(error)) => reject_change(error),
-        error => StateError::from(error).into(),
-    }
 }
 
 fn reject_change(error: TaskChangeError) -> RequestError {

@@ -1,6 +1,7 @@
 //! A created task through crashes, a lost ledger and a halt.
 
 use futures::future::join_all;
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, TaskRequest};
 use onesum_state::ledger::{Head, build_task_prefix};
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
@@ -9,8 +10,8 @@ use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::halts::wait_for_reason;
-use super::harness::{Cluster, crash};
-use super::tasks::{connect_task, create_later_task, wait_for_task};
+use super::harness::{Cluster, crash, get_code};
+use super::tasks::{connect_task, create_later_task, post_change, wait_for_task};
 use super::witnesses::{post_witness, witness_outcome};
 
 /// Each write of a creation and of a retirement.
@@ -160,4 +161,24 @@ async fn a_halted_task_stops_no_other_and_a_recovery_continues_it() {
     })
     .await;
     second.fill_round(&second_node, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_request_is_refused_only_once_the_catalogue_shows_its_effect() {
+    let first = Cluster::new(1);
+    let node = first.start_node().await;
+    let handle = (node.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::Commit, "catalogue/")
+    });
+    create_later_task(&first, "second", 1).await;
+    handle.wait_until_triggered().await;
+    let request = (first.enclave.fixture).sign_creation(1, "second", |_| ());
+    let reply = post_change(&node, request.clone()).await;
+    assert_eq!(get_code(reply), Some(ErrorCode::Unavailable));
+    handle.release().await;
+    assert_eq!(
+        get_code(post_change(&node, request).await),
+        Some(ErrorCode::StaleRequest)
+    );
+    node.get("/catalogue/second").await.unwrap();
 }

@@ -68,7 +68,10 @@ pub(super) fn connect_task(node: &TestNode, cluster: &Cluster) -> TestNode {
     }
 }
 
-async fn post_change(node: &TestNode, request: Signed<TaskRequest>) -> Result<TaskEntry, Problem> {
+pub(super) async fn post_change(
+    node: &TestNode,
+    request: Signed<TaskRequest>,
+) -> Result<TaskEntry, Problem> {
     let change = TaskChange {
         request,
         schema: None,
