@@ -180,5 +180,7 @@ async fn a_repeated_request_is_refused_only_once_the_catalogue_shows_its_effect(
         get_code(post_change(&node, request).await),
         Some(ErrorCode::StaleRequest)
     );
-    node.get("/catalogue/second").await.unwrap();
+    node.get(&format!("{}/catalogue/second", node.base_path))
+        .await
+        .unwrap();
 }

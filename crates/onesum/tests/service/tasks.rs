@@ -353,11 +353,13 @@ async fn tasks_stay_apart_and_lose_nothing_in_a_store_removal_a_key_rotation_or_
     service.run_operator_command("close 2 --task it");
     service.wait_for_deletion("it").await;
     service.kill_nodes(&AGGREGATORS);
-    for name in ETCD_MEMBERS
-        .into_iter()
-        .chain(["store-0", "store-1", "store-2", "store-3"])
-    {
-        service.kill_nodes(&[name]);
+    let lost_nodes = [
+        &ETCD_MEMBERS[..],
+        &["store-0", "store-1", "store-2", "store-3"],
+    ]
+    .concat();
+    service.kill_nodes(&lost_nodes);
+    for name in lost_nodes {
         empty_directory(&service.cluster.get_data_directory(name));
         service.cluster.start(name).unwrap();
     }
