@@ -48,6 +48,8 @@ const CONCURRENT_CALL_COUNT: usize = 4;
 const MAX_INCOMPLETE_PASS_COUNT: u32 = 2;
 
 pub(crate) struct Maintenance {
+    /// The first task also maintains the deployment's copies of the log's state and of the map.
+    pub is_first_task: bool,
     pub lease: Lease,
     pub marks: Arc<LedgerMarks>,
     pub ledger: Arc<dyn Ledger>,
@@ -114,9 +116,7 @@ impl Maintenance {
             self.repeat_step(|head, _| async move {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
-            self.repeat_step(|_, _| async {
-                Ok(archive_log_state(&*self.ledger, &self.blobs).await?)
-            }),
+            self.run_shared_steps(),
             self.repeat_step(|head, _| self.delete_finished_blobs(head, CHECKPOINTS)),
             self.repeat_step(|head, _| self.delete_finished_blobs(head, BATCHES)),
             self.repeat_step(|head, _| self.delete_expired_results(head)),
@@ -132,9 +132,16 @@ impl Maintenance {
             self.run_checkpoint_repair(),
             self.run_batch_repair(),
             self.run_scrubber(),
-            self.run_map_repair(),
         )
         .map(drop)
+    }
+
+    async fn run_shared_steps(&self) -> Result<()> {
+        if !self.is_first_task {
+            return Ok(());
+        }
+        let archive_state = |_, _| async { Ok(archive_log_state(&*self.ledger, &self.blobs).await?) };
+        tokio::try_join!(self.repeat_step(archive_state), self.run_map_repair()).map(drop)
     }
 
     /// Runs `step` with the head and a pass index after each outcome and at least every

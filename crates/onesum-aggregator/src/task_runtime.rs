@@ -760,6 +760,7 @@ impl TaskRuntime {
 
     fn build_maintenance(&self) -> Maintenance {
         Maintenance {
+            is_first_task: self.task.is_first(),
             feed: self.task.feed.clone(),
             lease: self.build_lease(Duty::Maintain),
             checkpoints: self.checkpoints.clone(),
