@@ -14,6 +14,7 @@ use onesum_storage::{BlobStore, Ledger};
 use parking_lot::Mutex;
 use prometheus::Registry;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalogue::{RecordSender, Schemas};
@@ -40,6 +41,7 @@ pub(crate) struct NodeContext {
     blobs: BlobStore,
     quorum: Quorum,
     pub jitter: Jitter,
+    pub started_at: Instant,
     pub wall_clock: WallClock,
     /// The metrics of the process, and of its calls to the ledger, the stores and the replicas.
     pub metrics_registry: Registry,
@@ -108,6 +110,7 @@ impl NodeContext {
             ledger_probe: Arc::default(),
             store_probe: StoreProbe::new(blobs.stores().clone()).into(),
             metrics_registry: call_metrics.registry,
+            started_at: Instant::now(),
             draining: CancellationToken::new(),
             checked_epoch: watch::Sender::default(),
             task_records: RecordSender::default(),

@@ -577,6 +577,8 @@ impl TaskRuntime {
 
     fn build_scheduler(&self) -> Scheduler {
         Scheduler {
+            feed: self.task.feed.clone(),
+            tick_origin: self.node.started_at,
             has_models: self.task.has_models,
             wall_clock: self.node.wall_clock.clone(),
             name: self.node.settings.name.clone(),

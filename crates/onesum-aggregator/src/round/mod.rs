@@ -16,6 +16,7 @@ mod offers;
 mod scheduler;
 #[cfg(test)]
 mod tests;
+mod ticks;
 mod timer;
 
 pub(crate) use grants::{GrantDecision, GrantRequest, Grants};

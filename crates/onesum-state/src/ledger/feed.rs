@@ -12,12 +12,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use onesum_runtime::SharedCall;
-use onesum_storage::{Change, Commit, CommitStream, Ledger, LedgerError, Position, Version};
+use onesum_storage::{
+    Change, Commit, CommitStatus, CommitStream, Ledger, LedgerError, Position, Transaction, Version,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::task_ledger::find_task_key;
+use super::grouped_commits::GroupedCommits;
+use super::task_ledger::{build_stored_key, find_task_key};
 
 /// A task reads the backlog at least twice a second. One that falls behind it opens its own watch.
 const MAX_BACKLOG_COUNT: usize = 4_096;
@@ -33,6 +36,7 @@ const MIN_COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
 pub struct LedgerFeed {
     ledger: Arc<dyn Ledger>,
     position_read: SharedCall<Result<Position, LedgerError>>,
+    grouped_commits: GroupedCommits,
     state: Mutex<FeedState>,
 }
 
@@ -82,6 +86,7 @@ impl LedgerFeed {
         Arc::new(Self {
             ledger,
             position_read: SharedCall::default(),
+            grouped_commits: GroupedCommits::default(),
             state: Mutex::default(),
         })
     }
@@ -126,7 +131,7 @@ impl TaskFeed {
         &self,
         since: Instant,
     ) -> Result<(Instant, Position), LedgerError> {
-        let other_count = self.feed.state.lock().readers.len() - 1;
+        let other_count = self.count_other_tasks();
         let read = async { Ok(self.feed.ledger.read_snapshot(&[]).await?.position) };
         let min_interval = READ_INTERVAL_PER_TASK * other_count as u32;
         let (read_at, position) = (self
@@ -140,6 +145,24 @@ impl TaskFeed {
         }
         self.wakeup.notify_one();
         Ok((read_at, position))
+    }
+
+    /// Counts the other tasks of the process.
+    pub fn count_other_tasks(&self) -> usize {
+        self.feed.state.lock().readers.len() - 1
+    }
+
+    /// Like [`Ledger::commit`], but shares a transaction with the other tasks that call this within a few
+    /// milliseconds. `transaction` must be small, and write only this task's own keys.
+    pub async fn commit_in_group(
+        &self,
+        transaction: Transaction,
+    ) -> Result<CommitStatus, LedgerError> {
+        let transaction = transaction.map_keys(|key| build_stored_key(&self.key_prefix, key));
+        self.feed
+            .grouped_commits
+            .commit(&self.feed.ledger, transaction)
+            .await
     }
 
     /// Calls [`Ledger::maintain`], unless another task of the process has done so recently.

@@ -8,6 +8,7 @@ mod feed;
 mod follower;
 #[cfg(test)]
 mod format_tests;
+mod grouped_commits;
 mod head;
 // Only this module builds keys. Tests also use them, to damage records and to select calls.
 pub mod keys;

@@ -39,10 +39,7 @@ impl TaskLedger {
     }
 
     fn add_prefix(&self, key: &str) -> String {
-        match is_shared(key) {
-            true => key.to_owned(),
-            false => [&self.prefix, key].concat(),
-        }
+        build_stored_key(&self.prefix, key)
     }
 
     /// Returns `None` for a key of another task.
@@ -62,6 +59,14 @@ impl TaskLedger {
         (shared.map(|shared| shared.to_string()))
             .chain([self.add_prefix(prefix)])
             .collect()
+    }
+}
+
+/// Returns the key under which the task with `task_prefix` stores `key`.
+pub(super) fn build_stored_key(task_prefix: &str, key: &str) -> String {
+    match is_shared(key) {
+        true => key.to_owned(),
+        false => [task_prefix, key].concat(),
     }
 }
 

@@ -70,6 +70,17 @@ impl Transaction {
         self.add_operation(Operation::DeletePrefix { prefix })
     }
 
+    /// Whether [`Self::append`] would stay within [`MAX_TRANSACTION_OPERATIONS`].
+    pub fn has_room_for(&self, other: &Self) -> bool {
+        self.count_operations() + other.count_operations() <= MAX_TRANSACTION_OPERATIONS
+    }
+
+    /// Adds the conditions and operations of `other`.
+    pub fn append(&mut self, other: Self) {
+        self.conditions.extend(other.conditions);
+        self.operations.extend(other.operations);
+    }
+
     /// Replaces each key and prefix by what `map_key` returns for it.
     pub fn map_keys(mut self, map_key: impl Fn(&str) -> String) -> Self {
         let condition_keys = self
@@ -87,7 +98,7 @@ impl Transaction {
     /// Rejects what etcd would reject, so that all ledgers accept the same transactions.
     pub(crate) fn validate(&self) -> Result<(), LedgerError> {
         let reject = |reason| Err(LedgerError::InvalidTransaction(reason));
-        let operation_count = self.conditions.len() + self.operations.len();
+        let operation_count = self.count_operations();
         if operation_count > MAX_TRANSACTION_OPERATIONS {
             return reject(format!(
                 "{operation_count} conditions and operations exceed the limit of \
@@ -115,6 +126,10 @@ impl Transaction {
             ));
         }
         Ok(())
+    }
+
+    fn count_operations(&self) -> usize {
+        self.conditions.len() + self.operations.len()
     }
 
     fn add_condition(mut self, key: String, version: Option<Version>) -> Self {
