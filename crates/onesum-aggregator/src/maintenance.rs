@@ -140,7 +140,8 @@ impl Maintenance {
         if !self.is_first_task {
             return Ok(());
         }
-        let archive_state = |_, _| async { Ok(archive_log_state(&*self.ledger, &self.blobs).await?) };
+        let archive_state =
+            |_, _| async { Ok(archive_log_state(&*self.ledger, &self.blobs).await?) };
         tokio::try_join!(self.repeat_step(archive_state), self.run_map_repair()).map(drop)
     }
 

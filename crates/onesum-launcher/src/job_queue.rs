@@ -59,7 +59,11 @@ impl JobQueue {
     }
 
     /// Waits until a job of `job_size` bytes may enter the enclave. Hold the permit until its reply.
-    pub async fn admit_job(&self, task_id: Option<TaskId>, job_size: usize) -> Option<OwnedSemaphorePermit> {
+    pub async fn admit_job(
+        &self,
+        task_id: Option<TaskId>,
+        job_size: usize,
+    ) -> Option<OwnedSemaphorePermit> {
         let mut end = self.get_task_queue(task_id).lock_owned().await;
         let job = self.add_waiting_job(task_id, *end);
         let byte_count = job_size.max(MAX_JOB_BYTES / MAX_JOB_COUNT) as u32;
@@ -114,16 +118,25 @@ mod tests {
     #[tokio::test]
     async fn two_backlogged_tasks_get_equal_bytes_whatever_the_size_of_their_jobs() {
         let (queue, admitted) = (JobQueue::new(), Mutex::new(Vec::new()));
-        let mut held_bytes = queue.job_bytes.acquire_many(MAX_JOB_BYTES as u32).await.unwrap();
+        let mut held_bytes = queue
+            .job_bytes
+            .acquire_many(MAX_JOB_BYTES as u32)
+            .await
+            .unwrap();
         let one_slot = held_bytes.split(MAX_JOB_BYTES / MAX_JOB_COUNT);
         let run_job = async |(task_byte, job_size): (u8, usize)| {
-            let _permit = queue.admit_job(Some(TaskId(Digest([task_byte; 32]))), job_size).await;
+            let _permit = queue
+                .admit_job(Some(TaskId(Digest([task_byte; 32]))), job_size)
+                .await;
             admitted.lock().push(task_byte);
             tokio::task::yield_now().await;
         };
         let jobs = [[(1, 8_000); 20].to_vec(), [(2, 1_000); 80].to_vec()].concat();
         tokio::join!(biased; join_all(jobs.into_iter().map(run_job)), async { drop(one_slot) });
-        let large_count = admitted.lock()[..81].iter().filter(|&&byte| byte == 1).count();
+        let large_count = admitted.lock()[..81]
+            .iter()
+            .filter(|&&byte| byte == 1)
+            .count();
         assert!((9..=11).contains(&large_count), "{admitted:?}");
     }
 }

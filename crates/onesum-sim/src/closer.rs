@@ -11,13 +11,17 @@ use crate::SimulationError;
 pub(crate) struct RoundCloser {
     pub program: PathBuf,
     pub config_path: PathBuf,
+    /// `None` for the first task.
+    pub task_name: Option<String>,
 }
 
 impl RoundCloser {
     /// Does nothing if `round` has closed already.
     pub async fn close_round(&self, round: RoundNumber) -> Result<(), SimulationError> {
         let mut command = Command::new(&self.program);
-        command.args(["close", &round.to_string(), "--config"]);
+        command.args(["close", &round.to_string()]);
+        command.args(self.task_name.iter().flat_map(|name| ["--task", name]));
+        command.arg("--config");
         let output = command.arg(&self.config_path).kill_on_drop(true).output();
         let reason = match output.await {
             Ok(output) if output.status.success() => return Ok(()),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use onesum_client::{ClientError, FileError};
 use onesum_cluster::ClusterError;
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{EpochError, RoundNumber};
 
 use crate::ScenarioError;
 
@@ -31,6 +31,10 @@ pub enum SimulationError {
         "faults need the run's own cluster; for a running deployment, remove concurrency, down_replica and corrupted_replica from [faults]"
     )]
     FaultsOnDeployment,
+    #[error("[tasks] needs the run's own cluster; for a running deployment, remove that table")]
+    TasksOnDeployment,
+    #[error("the service's definition of a task is invalid: {0}")]
+    TaskDefinition(#[from] EpochError),
     #[error("cannot start the proxy of an internal link: {0}")]
     Proxy(io::Error),
     #[error("{path}: {reason}")]
@@ -59,6 +63,8 @@ pub enum SimulationError {
     Interrupted,
     #[error("cannot allocate an upload buffer: {0}")]
     Memory(io::Error),
+    #[error("cannot apply cluster.replica_core_count: {0}")]
+    Affinity(io::Error),
     #[error("cannot start the worker threads: {0}")]
     Threads(rayon::ThreadPoolBuildError),
     #[error(transparent)]

@@ -35,6 +35,7 @@ mod seed;
 mod shard;
 pub mod soak;
 mod target;
+mod tasks;
 mod trainer;
 mod update;
 mod workers;
@@ -50,6 +51,7 @@ pub use run::{RunOptions, run_scenario};
 pub use scenario::{
     Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
     GeneratorSettings, Links, MisbehavingPhones, OutcomeKind, Retries, Scenario, ScenarioError,
+    TaskSettings,
 };
 pub use seed::derive_rng;
 pub use shard::{ParseShardError, Shard};

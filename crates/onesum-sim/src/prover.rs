@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::future::join_all;
 use onesum_client::Client;
 use onesum_protocol::{RoundNumber, SigningKey};
+use tokio::sync::Barrier;
 use tokio::time::{Instant, timeout};
 
 use crate::phone::{Fleet, Preparer, ProvedUpload};
@@ -19,6 +19,8 @@ use crate::{Behavior, Shard, SimulationError};
 
 pub(crate) struct AheadProver {
     pub trainer_key: SigningKey,
+    /// The first rounds of several tasks wait here until all have their proofs.
+    pub barrier: Option<Arc<Barrier>>,
 }
 
 impl AheadProver {
@@ -38,24 +40,32 @@ impl AheadProver {
         }
         let model_digest = derive_model(scenario, number, Behavior::Reliable);
         let mut plans = PhonePlan::draw_shard(scenario, round.upload_size(), number, Shard::WHOLE);
-        plans.retain(|plan| fleet.is_regenerable(plan));
+        plans.retain(|plan| plan.has_regenerable_behavior());
         let prove_upload = |plan: PhonePlan| {
             let (phone_index, shared) = (plan.phone_index, fleet.clone());
             let round = (round.clone()).with_model(derive_model(scenario, number, plan.behavior));
-            (fleet.workers).run(move || {
+            move || {
                 (
                     phone_index,
                     Preparer::new(shared, round, plan).prove_ahead(),
                 )
-            })
+            }
         };
-        let uploads = HashMap::from_iter(join_all(plans.into_iter().map(prove_upload)).await);
+        let jobs = Vec::from_iter(plans.into_iter().map(prove_upload));
+        let uploads = HashMap::from_iter(fleet.workers.run_all(jobs).await);
         tracing::info!(
             "proved {} uploads of round {number} in {:.0} s",
             uploads.len(),
             started_at.elapsed().as_secs_f64()
         );
 
+        if let Some(barrier) = self
+            .barrier
+            .as_ref()
+            .filter(|_| number == RoundNumber::FIRST)
+        {
+            barrier.wait().await;
+        }
         (client.assign_model(number, model_digest, &self.trainer_key)).await?;
         let has_started = |opening: &Opening| opening.round >= number && opening.has_model;
         let time_limit = scenario.generator.get_timeout();

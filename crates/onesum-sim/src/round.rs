@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use onesum_client::{Client, Wait};
-use onesum_protocol::{Hashable, Verdict};
-use tokio::sync::{SetOnce, oneshot};
+use onesum_protocol::{Hashable, RoundNumber, Verdict};
+use tokio::sync::{Barrier, SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, LocalPoolHandle, TaskTracker};
@@ -33,6 +33,8 @@ const MAX_LISTED_DISCREPANCIES: usize = 20;
 /// Runs rounds, several of which overlap: one round's downloads go on while the next uploads.
 pub(crate) struct RoundRunner {
     pub fleet: Arc<Fleet>,
+    /// The first round with the spec of `fleet`.
+    pub first_round: RoundNumber,
     pub shard: Shard,
     /// The generator's own client, which is neither paced nor recorded.
     pub observer: Client,
@@ -45,7 +47,7 @@ pub(crate) struct RoundRunner {
     /// A phone and its connections stay on one of these threads, so a paced write wakes no other.
     pub link_threads: LocalPoolHandle,
     /// Separate from the phones' workers, so that an audit does not delay the next round.
-    pub audit_workers: Workers,
+    pub audit_workers: Arc<Workers>,
     pub on_phone_submitted: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -70,13 +72,44 @@ impl Counters {
     pub fn subtract(&self, earlier: &Self) -> ServerCost {
         ServerCost {
             processes: self.snapshot.subtract(&earlier.snapshot),
-            download_count: self.download_count - earlier.download_count,
+            download_count: self.download_count.saturating_sub(earlier.download_count),
             ..ServerCost::default()
         }
     }
 }
 
 impl RoundRunner {
+    /// Returns the runner of `round`, among those of one task's specs in order.
+    pub fn select(runners: &[Arc<Self>], round: RoundNumber) -> &Arc<Self> {
+        (runners.iter().rfind(|runner| runner.first_round <= round)).unwrap_or(&runners[0])
+    }
+
+    /// With `generator.prove_ahead`, makes the task's first round wait at `barrier` before it starts.
+    pub fn start_together(&mut self, barrier: &Arc<Barrier>) {
+        if let Some(prover) = &mut self.prover {
+            prover.barrier = Some(barrier.clone());
+        }
+    }
+
+    /// Closes the rounds before `first_round`, if the scenario has `cluster.close_rounds`. Returns the open round.
+    pub async fn skip_to_first_round(&self) -> Result<Opening, SimulationError> {
+        let mut opening = self.poller.wait_for(Some).await;
+        while let Some(closer) = self
+            .closer
+            .as_ref()
+            .filter(|_| opening.round < self.first_round)
+        {
+            closer.close_round(opening.round).await?;
+            let overrun_timeout = self.fleet.scenario.generator.get_timeout();
+            opening = self
+                .poller
+                .wait_for_closing(opening, overrun_timeout)
+                .await?
+                .next;
+        }
+        Ok(opening)
+    }
+
     pub async fn read_counters(&self) -> Counters {
         Counters {
             download_count: self.fleet.download_count.load(Ordering::Relaxed),

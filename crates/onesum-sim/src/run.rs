@@ -4,11 +4,12 @@ use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use onesum_client::Client;
-use onesum_protocol::{RoundNumber, SigningKey};
+use onesum_protocol::{RoundNumber, SigningKey, Trust};
 use onesum_storage::BlobBuffer;
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, oneshot};
@@ -26,11 +27,12 @@ use crate::phone::{ChunkPool, Fleet, UpdateCommitter};
 use crate::plan::{PhonePlan, compute_upload_size, estimate_peak_body_bytes};
 use crate::population::Population;
 use crate::prover::AheadProver;
-use crate::report::{Generator, Report};
+use crate::report::{Generator, Report, RoundReport, ServerCost};
 use crate::resources::Monitor;
 use crate::round::RoundRunner;
 use crate::schedule::{Opening, RoundPoller, fetch_opening, wait_for_first_round};
 use crate::target::Target;
+use crate::tasks::TaskDriver;
 use crate::trainer::Trainer;
 use crate::update::UpdateSource;
 use crate::workers::{Workers, count_cores};
@@ -59,6 +61,46 @@ pub struct RunOptions {
     pub shutdown: CancellationToken,
 }
 
+/// The threads and connections of some tasks' phones. The first task has its own, so that its overload does not
+/// delay the phones of the others.
+pub(crate) struct Resources {
+    workers: Arc<Workers>,
+    audit_workers: Arc<Workers>,
+    link_threads: LocalPoolHandle,
+    slot_count: usize,
+    upload_slots: Arc<Semaphore>,
+    download_slots: Arc<Semaphore>,
+}
+
+/// One spec of one task.
+pub(crate) struct TaskTarget<'a> {
+    /// `None` for the first task.
+    pub name: Option<&'a str>,
+    pub trust: Arc<Trust>,
+    pub first_round: RoundNumber,
+    pub round_duration: Duration,
+    pub monitor: Monitor,
+}
+
+impl Resources {
+    pub fn start(scenario: &Scenario) -> Result<Self, SimulationError> {
+        let pool_count = scenario.tasks.count.min(2).into();
+        let slot_count = fit_open_file_limit(scenario.generator.max_active_phones, pool_count);
+        let start_workers = |thread_count| {
+            (Workers::start(thread_count, scenario.generator.nice).map(Arc::new))
+                .map_err(SimulationError::Threads)
+        };
+        Ok(Self {
+            workers: start_workers(count_cores())?,
+            audit_workers: start_workers(count_cores().div_ceil(4))?,
+            link_threads: LocalPoolHandle::new(count_cores().div_ceil(2)),
+            slot_count,
+            upload_slots: Semaphore::new(slot_count).into(),
+            download_slots: Semaphore::new(slot_count).into(),
+        })
+    }
+}
+
 /// Runs `scenario` on a multi-threaded tokio runtime, and raises the process's open-file limit.
 ///
 /// An error means that the service was never reached. Anything later, such as a discrepancy or a
@@ -79,6 +121,9 @@ pub async fn run_scenario(
     if scenario.faults.has_faults() && scenario.deployment.is_set() {
         return Err(SimulationError::FaultsOnDeployment);
     }
+    if scenario.tasks.count_created_tasks() > 0 && scenario.deployment.is_set() {
+        return Err(SimulationError::TasksOnDeployment);
+    }
     let mut target = Target::open(&scenario, &options.program)?;
     let corruptor = match target.get_cluster().zip(scenario.faults.corrupted_replica) {
         Some((cluster, index)) => Some(ReplyCorruptor::start(cluster, index).await?),
@@ -91,48 +136,78 @@ pub async fn run_scenario(
     );
 
     let starting = async {
-        let mut fleet = create_fleet(scenario, &target, &options).await?;
-        let timeout = fleet.scenario.generator.get_timeout();
-        (target.start(timeout, fleet.scenario.faults.down_replica)).await?;
+        let resources = Resources::start(&scenario)?;
+        let mut task = describe_first_task(&target, &options).await?;
+        let mut fleet =
+            create_fleet(scenario.clone(), &target, &task, &resources, &options).await?;
+        let (timeout, core_count) = (
+            scenario.generator.get_timeout(),
+            scenario.cluster.replica_core_count,
+        );
+        (target.start(timeout, scenario.faults.down_replica, core_count)).await?;
         // A new cluster has a chain only once its replicas have signed the genesis.
         target.fetch_epochs().await?;
-        fleet.trust = target.trust.clone();
-        let runner = create_runner(fleet, &target, &options)?;
+        (fleet.trust, task.trust) = (target.trust.clone(), target.trust.clone());
+        let round_duration = task.round_duration;
+        Ok((
+            create_runner(fleet, &target, task, &resources, &options)?,
+            round_duration,
+        ))
+    };
+    let (mut runner, round_duration) = run_until_shutdown(&options, starting).await?;
+    let opening_first_round = async {
+        let driver = match scenario.tasks.count_created_tasks() {
+            0 => None,
+            _ => Some(TaskDriver::start(&scenario, &target, &options, &mut runner).await?),
+        };
         let harness = Harness::create(&runner.fleet, &target, &options)?;
         if let Some((key, start_round)) = target.trainer_key.as_ref().zip(options.start_round) {
             (create_trainer(&runner, key).start_earlier_rounds(start_round)).await?;
         }
-        let (observer, poller) = (&runner.observer, &runner.poller);
-        let opening = match (&runner.closer, options.start_round) {
-            // The cluster's first round waits for its phones, however long the start took.
-            (Some(_), None) => fetch_opening(observer).await?,
-            (_, start_round) => {
-                wait_for_first_round(observer, poller, start_round, timeout).await?
-            }
-        };
-        Ok((Arc::new(runner), harness, opening))
+        Ok((
+            driver,
+            harness,
+            find_first_opening(&runner, options.start_round).await?,
+        ))
     };
-    let (runner, harness, opening) = options
-        .shutdown
-        .run_until_cancelled(starting)
-        .await
-        .unwrap_or(Err(SimulationError::Interrupted))?;
+    let (driver, harness, opening) = run_until_shutdown(&options, opening_first_round).await?;
+    let runner = Arc::new(runner);
     let harness = harness.map(|harness| harness.start(opening.round));
     let log = harness.as_ref().map(|harness| &harness.log);
     let monitored = runner.clone();
     let sampling = AbortOnDropHandle::new(tokio::spawn(async move {
         monitored.monitor.sample_forever().await
     }));
-    let result = (options.shutdown)
-        .run_until_cancelled(train_rounds(
-            &runner,
-            target.trainer_key.as_ref(),
+    let start_counters = runner.read_counters().await;
+    let run_first_task = async {
+        let (runners, trainer_key) = ([runner.clone()], target.trainer_key.as_ref());
+        let rounds = train_rounds(
+            &runners,
+            trainer_key,
             opening,
+            scenario.round_count,
             log,
-            &mut report,
-        ))
-        .await
-        .unwrap_or(Err(SimulationError::Interrupted));
+            &mut report.rounds,
+        );
+        report.download_interval = rounds.await?;
+        Ok(())
+    };
+    let run_created_tasks = async {
+        if let Some(driver) = &driver {
+            (driver.run_tasks(
+                round_duration,
+                report.created_tasks.insert(Default::default()),
+            ))
+            .await;
+        }
+        Ok(())
+    };
+    let running = async { tokio::try_join!(run_first_task, run_created_tasks) };
+    let result = run_until_shutdown(&options, running).await;
+    if let Some(created_tasks) = &mut report.created_tasks {
+        created_tasks.server = runner.read_counters().await.subtract(&start_counters);
+    }
+    drop(driver);
     drop(sampling);
     if let Some(corruptor) = &corruptor {
         report.corruption = Some(corruptor.build_report(&runner.fleet).await?);
@@ -162,12 +237,17 @@ pub async fn run_scenario(
     Ok(report)
 }
 
-/// Does all the work that would otherwise delay the first round's phones.
-async fn create_fleet(
-    scenario: Scenario,
+async fn run_until_shutdown<T>(
+    options: &RunOptions,
+    work: impl Future<Output = Result<T, SimulationError>>,
+) -> Result<T, SimulationError> {
+    (options.shutdown.run_until_cancelled(work).await).unwrap_or(Err(SimulationError::Interrupted))
+}
+
+async fn describe_first_task(
     target: &Target,
     options: &RunOptions,
-) -> Result<Fleet, SimulationError> {
+) -> Result<TaskTarget<'static>, SimulationError> {
     let round_duration = match target.get_cluster() {
         Some(cluster) => cluster.round_duration,
         // The client's default timeout reports a wrong URL sooner.
@@ -177,12 +257,44 @@ async fn create_fleet(
                 .duration
         }
     };
-    let upload_size = compute_upload_size(&target.trust.task);
+    Ok(TaskTarget {
+        name: None,
+        trust: target.trust.clone(),
+        first_round: RoundNumber::FIRST,
+        round_duration,
+        monitor: Monitor::new(target.create_probe(options.shard)?),
+    })
+}
+
+/// Waits for `start_round` or, without one, for the first round that the phones can fill.
+pub(crate) async fn find_first_opening(
+    runner: &RoundRunner,
+    start_round: Option<RoundNumber>,
+) -> Result<Opening, SimulationError> {
+    let (observer, timeout) = (
+        &runner.observer,
+        runner.fleet.scenario.generator.get_timeout(),
+    );
+    match (&runner.closer, start_round) {
+        // The cluster's first round waits for its phones, however long the start took.
+        (Some(_), None) => fetch_opening(observer).await,
+        _ => wait_for_first_round(observer, &runner.poller, start_round, timeout).await,
+    }
+}
+
+/// Does all the work that would otherwise delay the first round's phones.
+pub(crate) async fn create_fleet(
+    scenario: Scenario,
+    target: &Target,
+    task: &TaskTarget<'_>,
+    resources: &Resources,
+    options: &RunOptions,
+) -> Result<Fleet, SimulationError> {
+    let upload_size = compute_upload_size(&task.trust.task);
     let chunks = ChunkPool::new(upload_size, scenario.generator.max_buffer_bytes);
-    let updates = UpdateSource::new(&target.trust.task, scenario.seed);
-    let slot_count = fit_open_file_limit(scenario.generator.max_active_phones);
-    let nice = scenario.generator.nice;
-    let workers = Workers::start(count_cores(), nice).map_err(SimulationError::Threads)?;
+    let updates = UpdateSource::new(&task.trust.task, scenario.seed);
+    let (round_duration, slot_count) = (task.round_duration, resources.slot_count);
+    let workers = resources.workers.clone();
 
     let warm_up = {
         let (scenario, shard, chunks) = (scenario.clone(), options.shard, chunks.clone());
@@ -198,28 +310,30 @@ async fn create_fleet(
     Ok(Fleet {
         committer,
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
-        plain_sums: PlainSums::new(&scenario, &target.trust.task),
+        plain_sums: PlainSums::new(&scenario, &task.trust.task),
         scenario,
-        trust: target.trust.clone(),
+        trust: task.trust.clone(),
         urls: target.urls.clone().into(),
         clock: Clock::start(),
-        workers: workers.into(),
+        workers,
         chunks,
         placeholder: Arc::new(placeholder).share_bytes(),
-        upload_slots: Semaphore::new(slot_count),
-        download_slots: Semaphore::new(slot_count),
+        upload_slots: resources.upload_slots.clone(),
+        download_slots: resources.download_slots.clone(),
         download_count: AtomicU64::new(0),
     })
 }
 
-fn create_runner(
+pub(crate) fn create_runner(
     fleet: Fleet,
     target: &Target,
+    task: TaskTarget<'_>,
+    resources: &Resources,
     options: &RunOptions,
 ) -> Result<RoundRunner, SimulationError> {
     let scenario = &fleet.scenario;
     let observer = Client::with_options(
-        target.trust.clone(),
+        task.trust.clone(),
         target.urls.clone(),
         scenario.generator.build_client_options(),
     )?;
@@ -227,25 +341,28 @@ fn create_runner(
         .filter(|_| scenario.cluster.close_rounds)
         .map(|cluster| RoundCloser {
             program: options.program.clone(),
+            task_name: task.name.map(str::to_owned),
             config_path: cluster.get_aggregator_config_path(),
         });
     let prover = (target.trainer_key.clone())
         .filter(|_| scenario.generator.prove_ahead)
-        .map(|trainer_key| AheadProver { trainer_key });
+        .map(|trainer_key| AheadProver {
+            trainer_key,
+            barrier: None,
+        });
     let polled_urls = (target.urls).sample(&mut rand::rng(), MAX_POLLED_URL_COUNT);
     let polled_urls = Vec::from_iter(polled_urls.cloned());
-    let nice = scenario.generator.nice;
     Ok(RoundRunner {
+        first_round: task.first_round,
         fleet: Arc::new(fleet),
         shard: options.shard,
         observer,
         prover,
-        poller: RoundPoller::new(target.trust.clone(), &polled_urls)?,
+        poller: RoundPoller::new(task.trust, &polled_urls)?,
         closer,
-        monitor: Monitor::new(target.create_probe(options.shard)?),
-        link_threads: LocalPoolHandle::new(count_cores().div_ceil(2)),
-        audit_workers: Workers::start(count_cores().div_ceil(4), nice)
-            .map_err(SimulationError::Threads)?,
+        monitor: task.monitor,
+        link_threads: resources.link_threads.clone(),
+        audit_workers: resources.audit_workers.clone(),
         on_phone_submitted: options.on_phone_submitted.clone(),
     })
 }
@@ -260,40 +377,40 @@ fn create_trainer<'a>(runner: &'a RoundRunner, key: &'a SigningKey) -> Trainer<'
 }
 
 /// [`run_rounds`], beside a trainer if there is a `trainer_key` and the rounds do not start themselves.
-async fn train_rounds(
-    runner: &Arc<RoundRunner>,
+pub(crate) async fn train_rounds(
+    runners: &[Arc<RoundRunner>],
     trainer_key: Option<&SigningKey>,
     first: Opening,
+    round_count: u32,
     log: Option<&EventLog>,
-    report: &mut Report,
-) -> Result<(), SimulationError> {
+    reports: &mut Vec<RoundReport>,
+) -> Result<ServerCost, SimulationError> {
+    let (runner, end_round) = (&runners[0], first.round.advance_by(round_count.into()));
+    let rounds = run_rounds(runners, first, end_round, log, reports);
     let Some(key) = trainer_key.filter(|_| runner.prover.is_none()) else {
-        return run_rounds(runner, first, log, report).await;
+        return rounds.await;
     };
-    let (scenario, trainer) = (&runner.fleet.scenario, create_trainer(runner, key));
+    let trainer = create_trainer(runner, key);
     trainer.assign_model(first.round).await?;
-    let later_rounds = first.round.0 + 1..first.round.0 + u64::from(scenario.round_count);
-    tokio::try_join!(
-        trainer.assign_models_ahead(later_rounds),
-        run_rounds(runner, first, log, report)
-    )
-    .map(drop)
+    let assignments = trainer.assign_models_ahead(first.round.0 + 1..end_round.0);
+    Ok(tokio::try_join!(assignments, rounds)?.1)
 }
 
-/// Starts each round as it opens, and adds the rounds to `report` in order as they finish.
+/// Starts each round before `end_round` as it opens, and adds the rounds to `reports` in order as they finish.
+/// `runners` are those of the task's specs. Returns the cost of the interval after the last result.
 async fn run_rounds(
-    runner: &Arc<RoundRunner>,
+    runners: &[Arc<RoundRunner>],
     first: Opening,
+    end_round: RoundNumber,
     log: Option<&EventLog>,
-    report: &mut Report,
-) -> Result<(), SimulationError> {
-    let end_round = first
-        .round
-        .advance_by(runner.fleet.scenario.round_count.into());
+    reports: &mut Vec<RoundReport>,
+) -> Result<ServerCost, SimulationError> {
+    let runner = &runners[0];
     let mut counters = runner.read_counters().await;
     let mut rounds = FuturesOrdered::new();
     let start_round = |opening: Opening| {
-        let (runner, (sender, receiver)) = (runner.clone(), oneshot::channel());
+        let runner = RoundRunner::select(runners, opening.round).clone();
+        let (sender, receiver) = oneshot::channel();
         let task = tokio::spawn(async move { runner.run_round(opening, sender).await });
         (AbortOnDropHandle::new(task), receiver, opening.round.next())
     };
@@ -312,7 +429,7 @@ async fn run_rounds(
             }
             Some(joined) = rounds.next() => {
                 let finished = joined.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
-                report.rounds.push(block_in_place(|| finished.build_report(&counters)));
+                reports.push(block_in_place(|| finished.build_report(&counters)));
                 if let Some(log) = log {
                     finished.records.into_iter().for_each(|record| log.record(Event::Phone(record)));
                 }
@@ -321,15 +438,14 @@ async fn run_rounds(
             else => break,
         }
     }
-    report.download_interval = runner.read_counters().await.subtract(&counters);
-    Ok(())
+    Ok(runner.read_counters().await.subtract(&counters))
 }
 
-/// Raises the open-file limit, and returns how many phones may upload, and download, at once.
-fn fit_open_file_limit(max_active_phones: usize) -> usize {
+/// Raises the open-file limit, and returns how many phones of each of `pool_count` pools may upload, and download, at once.
+fn fit_open_file_limit(max_active_phones: usize, pool_count: u64) -> usize {
     let limit = onesum_transport::raise_open_file_limit();
     // A fifth is left for second connections: probes, duplicates and connections being closed.
-    let available = usize::try_from(limit.saturating_sub(RESERVED_FILE_COUNT) / 5 * 2)
+    let available = usize::try_from(limit.saturating_sub(RESERVED_FILE_COUNT) / 5 * 2 / pool_count)
         .unwrap_or(usize::MAX)
         .max(1);
     if available < max_active_phones {

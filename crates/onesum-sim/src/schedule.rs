@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use onesum_client::{Client, HttpTransport, OpenRound, Transport};
-use onesum_protocol::api::CURRENT_ROUND_PATH;
+use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, Problem};
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -41,6 +41,18 @@ impl Opening {
             window: reply.remaining,
             duration: reply.duration,
             has_model: reply.announced_model != ModelDigest::NONE,
+        }
+    }
+
+    /// Stands for the round that follows the last one of a retired task.
+    fn after_last_round(asked_at: Instant) -> Self {
+        Self {
+            round: RoundNumber(u64::MAX),
+            asked_at,
+            seen_at: Instant::now(),
+            window: Duration::ZERO,
+            duration: Duration::ZERO,
+            has_model: false,
         }
     }
 
@@ -105,17 +117,22 @@ pub(crate) async fn wait_for_first_round(
 /// Asks every aggregator for the open round independently, so that one that is paused, stale or
 /// backed off from cannot delay the phones.
 pub(crate) struct RoundPoller {
-    trust: Arc<Trust>,
+    /// One for each spec of the task.
+    trusts: Vec<Arc<Trust>>,
     transport: HttpTransport,
     urls: Vec<Url>,
 }
 
 impl RoundPoller {
     pub fn new(trust: Arc<Trust>, urls: &[Url]) -> Result<Self, SimulationError> {
+        Self::for_specs(vec![trust], urls)
+    }
+
+    pub fn for_specs(trusts: Vec<Arc<Trust>>, urls: &[Url]) -> Result<Self, SimulationError> {
         Ok(Self {
-            transport: HttpTransport::new(trust.tls_authority.as_deref(), urls)?,
+            transport: HttpTransport::new(trusts[0].tls_authority.as_deref(), urls)?,
             urls: urls.to_vec(),
-            trust,
+            trusts,
         })
     }
 
@@ -169,12 +186,21 @@ impl RoundPoller {
 
     async fn poll_once(&self, url: &Url) -> Option<Opening> {
         let asked_at = Instant::now();
-        let request = http::Request::get(build_task_url(&self.trust, url, CURRENT_ROUND_PATH)?)
+        let request = http::Request::get(build_task_url(&self.trusts[0], url, CURRENT_ROUND_PATH)?)
             .body(None)
             .ok()?;
         let (head, body) = self.transport.send(request).await.ok()?.into_parts();
         let body = collect_body(body).await.ok()?;
-        let reply = OpenRound::verify_reply(&self.trust, head.status.as_u16(), &body).ok()?;
-        Some(Opening::from_reply(&reply, asked_at))
+        if serde_json::from_slice(&body)
+            .is_ok_and(|problem: Problem| problem.code == ErrorCode::TaskRetired)
+        {
+            return Some(Opening::after_last_round(asked_at));
+        }
+        let verify_reply =
+            |trust: &Arc<Trust>| OpenRound::verify_reply(trust, head.status.as_u16(), &body).ok();
+        Some(Opening::from_reply(
+            &self.trusts.iter().find_map(verify_reply)?,
+            asked_at,
+        ))
     }
 }

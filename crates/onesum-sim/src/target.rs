@@ -17,6 +17,7 @@ use url::Url;
 
 use crate::faults::{Network, ignore_file_size_signal};
 use crate::resources::Probe;
+use crate::workers::run_on_cores;
 use crate::{Scenario, Shard, SimulationError};
 
 /// What phones and the monitor need to know about the service.
@@ -82,6 +83,16 @@ impl Target {
         Ok(())
     }
 
+    /// Reads the key with which the run creates tasks in its own cluster.
+    pub fn read_delegate_key(&self) -> Result<SigningKey, SimulationError> {
+        let cluster = self
+            .get_cluster()
+            .ok_or(SimulationError::TasksOnDeployment)?;
+        let directory = cluster
+            .use_cluster(|cluster| cluster.get_directory().join(layout::AUTHORITY_DIRECTORY));
+        Ok(read_key_file(directory.join(layout::DELEGATE_KEY_FILE))?)
+    }
+
     /// Returns the run's own cluster, if it has one.
     pub fn get_cluster(&self) -> Option<&ClusterHandle> {
         match &self.kind {
@@ -109,6 +120,7 @@ impl Target {
         &self,
         timeout: Duration,
         down_replica: Option<usize>,
+        replica_core_count: Option<usize>,
     ) -> Result<(), SimulationError> {
         let TargetKind::Owned(owned) = &self.kind else {
             return Ok(());
@@ -120,7 +132,9 @@ impl Target {
             .take()
             .expect("the cluster has not been stopped");
         for node in cluster.get_nodes().to_vec().iter().rev() {
-            cluster.start_with(&node.name, ignore_file_size_signal)?;
+            let core_count = replica_core_count.filter(|_| node.role == Role::Enclave);
+            let start_node = || cluster.start_with(&node.name, ignore_file_size_signal);
+            run_on_cores(core_count, start_node).map_err(SimulationError::Affinity)??;
         }
         cluster.wait_until_ready(timeout).await?;
         if let Some(index) = down_replica {

@@ -42,6 +42,7 @@ fn an_unknown_key_is_refused_by_name_and_line() {
         "",
         "[cluster]",
         "[deployment]",
+        "[tasks]",
         "[arrivals]",
         "[links]",
         "[dropouts]",

@@ -18,7 +18,7 @@ use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
 use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
-use onesum_sim::report::{AttemptResultKind, Component, Report};
+use onesum_sim::report::{AttemptResultKind, Component, Report, RoundReport};
 use onesum_testing::wait_until_async;
 use program::get_program;
 
@@ -69,6 +69,24 @@ oversized_norm_share = 0.01
 wrong_model_share = 0.01
 ";
 
+const TASKS_SCENARIO: &str = r#"
+phone_count = 1010
+cluster = { dimension = 31, round_seconds = 3600, close_rounds = true }
+arrivals.stampede_share = 1.0
+downloads = { member_share = 0.02, verify_share = 0.2, window_share = 0.0 }
+faults = { concurrency = 1, kinds = ["kill"], max_gap_seconds = 6.0, max_duration_seconds = 1.0, deadline_share = 0.0 }
+generator.reuse_segments = true
+
+[tasks]
+count = 3
+idle_count = 5
+min_phone_count = 1010
+dimensions = [7, 20]
+reshaped_count = 1
+retired_count = 1
+max_replica_bytes = 52_000_000
+"#;
+
 fn create_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
@@ -109,6 +127,36 @@ fn close_round(cluster: &Cluster, round: u64) {
 
 fn read_report(directory: &Path) -> Report {
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn several_tasks_give_exact_sums_through_a_reshape_a_retirement_and_kills() {
+    let _permit = cores::reserve_cores().await;
+    let directory = create_directory();
+    fs::write(directory.path().join("tasks.toml"), TASKS_SCENARIO).unwrap();
+    assert_exit_code(
+        start_simulate(directory.path(), "tasks.toml --report report.json"),
+        0,
+    );
+
+    let report = read_report(directory.path());
+    let is_exact = |round: &RoundReport| round.is_sum_exact && round.member_count == 1010;
+    assert_eq!(
+        report
+            .list_all_rounds()
+            .filter(|round| is_exact(round))
+            .count(),
+        4
+    );
+    let tasks = report.created_tasks.unwrap().tasks;
+    assert_eq!(
+        Vec::from_iter(
+            tasks
+                .into_iter()
+                .map(|task| (task.dimensions, task.has_ended))
+        ),
+        [(vec![7], true), (vec![20, 30], false)]
+    );
 }
 
 #[tokio::test]

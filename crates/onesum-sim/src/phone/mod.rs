@@ -56,8 +56,8 @@ pub(crate) struct Fleet {
     pub chunks: Arc<ChunkPool>,
     /// As many zeros as a body has bytes, which are not resident.
     pub placeholder: Bytes,
-    pub upload_slots: Semaphore,
-    pub download_slots: Semaphore,
+    pub upload_slots: Arc<Semaphore>,
+    pub download_slots: Arc<Semaphore>,
     /// The downloads that have succeeded so far.
     pub download_count: AtomicU64,
 }

@@ -43,7 +43,7 @@ pub(super) struct Prepared {
     pub client_cpu_time: Option<Duration>,
 }
 
-/// A signed upload, of which only the envelopes and the proof are kept.
+/// A signed upload. Of a pooled update, only the envelopes and the proof are kept.
 pub(crate) struct ProvedUpload {
     entry: Entry,
     regenerate: Regenerate,
@@ -60,9 +60,17 @@ impl Preparer {
         }
     }
 
-    /// Proves an upload for which [`Fleet::is_regenerable`] holds.
+    /// Proves a valid upload. Its whole body is kept, unless [`Fleet::is_regenerable`] holds.
     pub fn prove_ahead(&self) -> ProvedUpload {
-        use_scratch(self.round.upload_size(), |bytes| self.prove_upload(bytes))
+        use_scratch(self.round.upload_size(), |bytes| {
+            let mut proved = self.prove_upload(bytes);
+            if !self.fleet.is_regenerable(&self.plan) {
+                let body = bytes.to_vec();
+                proved.regenerate =
+                    Arc::new(move |_, bytes: &mut [u8]| bytes.copy_from_slice(&body));
+            }
+            proved
+        })
     }
 
     /// Uses `proved`, the result of [`Self::prove_ahead`], if there is one.

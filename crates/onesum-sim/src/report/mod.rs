@@ -6,6 +6,7 @@ mod cost;
 mod distribution;
 mod merge;
 mod summary;
+mod tasks;
 mod traffic;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cost::{Component, ProcessUsage, ServerCost};
 pub use self::distribution::Distribution;
 pub use self::merge::{MergeError, merge_reports};
+pub use self::tasks::{CreatedTasks, IdleCost, TaskReport};
 pub(crate) use self::traffic::count_peak_uploads;
 pub use self::traffic::{AttemptResultKind, Counts, ReceiptShare, Traffic};
 use crate::checker::CheckReport;
@@ -56,6 +58,9 @@ pub struct Report {
     pub rounds: Vec<RoundReport>,
     /// The interval after the last result, in which the service only served downloads.
     pub download_interval: ServerCost,
+    /// The tasks beside the first, if the scenario has any. Every other field describes the first.
+    #[serde(default)]
+    pub created_tasks: Option<CreatedTasks>,
     /// The check of the history against the promises, if the run kept one.
     pub check: Option<CheckReport>,
     /// Resources over time, if the scenario has long-lived nodes.
@@ -199,6 +204,12 @@ impl Report {
         if let Some(index) = scenario.faults.down_replica {
             notes.push(format!("Enclave replica {index} was down in every round."));
         }
+        if scenario.tasks.count > 1 {
+            notes.push(
+                "The server CPU of the first task's rounds includes that of every other task."
+                    .to_owned(),
+            );
+        }
         if !generator.shares_host {
             notes.push("Server CPU covers only the aggregators that answer at the URLs, and their memory is sampled once a second.".to_owned());
         }
@@ -214,6 +225,7 @@ impl Report {
             overall: Overall::default(),
             rounds: Vec::new(),
             download_interval: ServerCost::default(),
+            created_tasks: None,
             check: None,
             soak: None,
             corruption: None,
@@ -247,26 +259,44 @@ impl Report {
             measures: overall,
         };
 
+        if let Some(created_tasks) = &mut self.created_tasks {
+            created_tasks.complete(member_count);
+        }
+
         for failure in self.find_failures() {
             if !self.failures.contains(&failure) {
                 self.failures.push(failure);
             }
         }
-        self.is_limited_by_generator =
-            (self.rounds.iter()).any(|round| round.measures.traffic.is_limited_by_generator());
+        let is_limited =
+            (self.list_all_rounds()).any(|round| round.measures.traffic.is_limited_by_generator());
+        self.is_limited_by_generator = is_limited;
         self.passed = self.failures.is_empty() && !self.is_limited_by_generator;
+    }
+
+    /// Lists the rounds of every task.
+    pub fn list_all_rounds(&self) -> impl Iterator<Item = &RoundReport> {
+        (self.rounds.iter()).chain(
+            self.created_tasks
+                .iter()
+                .flat_map(CreatedTasks::list_rounds),
+        )
     }
 
     /// Whether the run failed, and only because rounds were aborted.
     pub fn has_only_aborts_as_failures(&self) -> bool {
         let abort_count = self
-            .rounds
-            .iter()
+            .list_all_rounds()
             .filter(|round| round.outcome == OutcomeKind::Aborted)
             .count();
         !self.failures.is_empty()
             && self.scenario.expected_outcome == OutcomeKind::Published
             && abort_count == self.failures.len()
+    }
+
+    /// The other tasks may run for longer than the first.
+    fn get_whole_cost(&self) -> &ServerCost {
+        (self.created_tasks.as_ref()).map_or(&self.overall.measures.server, |tasks| &tasks.server)
     }
 
     fn find_failures(&self) -> Vec<String> {
@@ -275,28 +305,9 @@ impl Report {
             .iter()
             .flat_map(SoakReport::list_failures)
             .collect();
-        for RoundReport {
-            round,
-            outcome,
-            abort_reason,
-            discrepancies,
-            ..
-        } in &self.rounds
-        {
-            failures.extend(
-                discrepancies
-                    .iter()
-                    .map(|discrepancy| format!("round {round}: {discrepancy}")),
-            );
-            if *outcome != self.scenario.expected_outcome {
-                failures.push(match abort_reason {
-                    Some(reason) => format!("round {round} was aborted: {reason}"),
-                    None => {
-                        format!("round {round} was published, but expected_outcome is \"aborted\"")
-                    }
-                });
-            }
-        }
+        failures.extend(list_round_failures(&self.rounds, &self.scenario));
+        let created_tasks = self.created_tasks.iter();
+        failures.extend(created_tasks.flat_map(|tasks| tasks.list_failures(&self.scenario)));
         if let Some(corruption) = self.corruption {
             // A restart resets an aggregator's metrics.
             let may_restart = self.scenario.faults.concurrency > 0;
@@ -307,18 +318,44 @@ impl Report {
                 );
             }
         }
-        for (name, usage) in &self.overall.measures.server.processes {
-            if usage.component == Component::Enclave
-                && usage.peak_memory_bytes > Some(self.task.enclave_memory_cap_bytes)
-            {
+        let max_bytes =
+            (self.scenario.tasks.max_replica_bytes).unwrap_or(self.task.enclave_memory_cap_bytes);
+        for (name, usage) in &self.get_whole_cost().processes {
+            if usage.component == Component::Enclave && usage.peak_memory_bytes > Some(max_bytes) {
                 failures.push(format!(
-                    "{name} exceeded its memory cap of {} bytes",
-                    self.task.enclave_memory_cap_bytes
+                    "{name} exceeded its memory cap of {max_bytes} bytes"
                 ));
             }
         }
         failures
     }
+}
+
+fn list_round_failures(rounds: &[RoundReport], scenario: &Scenario) -> Vec<String> {
+    let mut failures = Vec::new();
+    for RoundReport {
+        round,
+        outcome,
+        abort_reason,
+        discrepancies,
+        ..
+    } in rounds
+    {
+        failures.extend(
+            discrepancies
+                .iter()
+                .map(|discrepancy| format!("round {round}: {discrepancy}")),
+        );
+        if *outcome != scenario.expected_outcome {
+            failures.push(match abort_reason {
+                Some(reason) => format!("round {round} was aborted: {reason}"),
+                None => {
+                    format!("round {round} was published, but expected_outcome is \"aborted\"")
+                }
+            });
+        }
+    }
+    failures
 }
 
 pub(crate) fn convert_to_ms(duration: Duration) -> f64 {

@@ -6,8 +6,8 @@ use std::fmt::{self, Display, Formatter};
 use onesum_protocol::ModelDigest;
 
 use super::{
-    AttemptResultKind, Component, Counts, Distribution, Measures, ReceiptShare, Report,
-    RoundReport, ServerCost, Traffic,
+    AttemptResultKind, Component, Counts, CreatedTasks, Distribution, Measures, ReceiptShare,
+    Report, RoundReport, ServerCost, Traffic,
 };
 use crate::Behavior;
 
@@ -54,6 +54,9 @@ impl Display for Report {
             writeln!(output, "\nAll {} rounds", self.rounds.len())?;
             write_measures(output, &self.overall.measures)?;
         }
+        if let Some(created_tasks) = &self.created_tasks {
+            write_created_tasks(output, created_tasks)?;
+        }
         if !self.rounds.is_empty() {
             writeln!(output, "\nProcesses")?;
             write_row(
@@ -61,11 +64,7 @@ impl Display for Report {
                 "server CPU per download",
                 format_ms(self.overall.cpu_ms_per_download),
             )?;
-            write_memory(
-                output,
-                &self.overall.measures.server,
-                task.enclave_memory_cap_bytes,
-            )?;
+            write_memory(output, self.get_whole_cost(), task.enclave_memory_cap_bytes)?;
         }
         if let Some(corruption) = &self.corruption {
             writeln!(
@@ -104,6 +103,57 @@ fn write_round(output: &mut Formatter<'_>, round: &RoundReport) -> fmt::Result {
         output,
         "full audit CPU",
         format_ms(Some(round.audit_cpu_ms)),
+    )
+}
+
+fn write_created_tasks(output: &mut Formatter<'_>, created: &CreatedTasks) -> fmt::Result {
+    if let Some(idle) = &created.idle {
+        let parts = (idle.cores_per_task_by_component.iter())
+            .map(|(component, cores)| format!("{component} {:.3}", cores * 100.0));
+        writeln!(
+            output,
+            "\nAn idle task costs {:.3}% of a core ({}); the first alone {:.1}%",
+            idle.cores_per_task * 100.0,
+            Vec::from_iter(parts).join(", "),
+            idle.first_task_cores * 100.0
+        )?;
+    }
+    if created.tasks.is_empty() {
+        return Ok(());
+    }
+    let tasks = created.tasks.iter();
+    writeln!(
+        output,
+        "\n{} other tasks: {} rounds, {} with an exact sum; {} tasks changed their dimension, {} ended",
+        tasks.len(),
+        created.list_rounds().count(),
+        created
+            .list_rounds()
+            .filter(|round| round.is_sum_exact)
+            .count(),
+        tasks
+            .clone()
+            .filter(|task| task.dimensions.first() != task.dimensions.last())
+            .count(),
+        tasks.filter(|task| task.has_ended).count()
+    )?;
+    let peaks = created
+        .list_rounds()
+        .map(|round| round.measures.peak_open_uploads);
+    let measures = Measures {
+        deadline_to_result_ms: created
+            .deadline_to_result
+            .compute_quantile_ms(1.0)
+            .unwrap_or(0.0),
+        peak_open_uploads: peaks.max().unwrap_or(0),
+        server: created.server.clone(),
+        traffic: created.traffic.clone(),
+    };
+    write_measures(output, &measures)?;
+    write_row(
+        output,
+        "each deadline to result",
+        format_percentiles(&created.deadline_to_result),
     )
 }
 
@@ -228,7 +278,8 @@ fn write_memory(
 
 fn write_verdict(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     if report.is_limited_by_generator {
-        let traffic = &report.overall.measures.traffic;
+        let mut traffic = report.overall.measures.traffic.clone();
+        (report.created_tasks.iter()).for_each(|tasks| traffic += tasks.traffic.clone());
         write!(
             output,
             "LIMITED BY THE GENERATOR: its lag made {} of {} phones miss their round, so the figures are not the service's.\n\
@@ -253,13 +304,11 @@ fn write_verdict(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         };
     }
     let member_count: u64 = report
-        .rounds
-        .iter()
+        .list_all_rounds()
         .map(|round| u64::from(round.member_count))
         .sum();
     match report
-        .rounds
-        .iter()
+        .list_all_rounds()
         .filter(|round| round.is_sum_exact)
         .count()
     {

@@ -4,6 +4,7 @@
 //! limits that the other modules rely on.
 
 mod tables;
+mod tasks;
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -17,6 +18,8 @@ pub use self::tables::{
     Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
     GeneratorSettings, Links, MisbehavingPhones, Retries,
 };
+pub(crate) use self::tasks::TaskPlan;
+pub use self::tasks::TaskSettings;
 use crate::FaultSettings;
 
 /// The most phones in a round.
@@ -48,6 +51,9 @@ pub struct Scenario {
     /// A running deployment.
     #[serde(default)]
     pub deployment: DeploymentSettings,
+    /// The tasks that the run creates in its own cluster.
+    #[serde(default)]
+    pub tasks: TaskSettings,
     /// When phones start.
     #[serde(default)]
     pub arrivals: Arrivals,
@@ -219,6 +225,7 @@ impl Scenario {
         check!(1..=1 << 24 => generator.max_active_phones);
         check!(0..=19 => generator.nice);
         check!(0..=10_000 => retries.heavy_repeat_count);
+        self.tasks.validate()?;
         if self.generator.prove_ahead && !(self.assign_models && self.generator.reuse_segments) {
             return Err(ScenarioError::ProveAhead);
         }

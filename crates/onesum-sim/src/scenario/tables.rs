@@ -30,6 +30,9 @@ pub struct ClusterSettings {
     pub float_level: Option<u32>,
     /// The number of enclave replicas: 4 or 6.
     pub replica_count: Option<usize>,
+    /// Confines all replicas and their launchers to this many of the host's cores. The replicas then
+    /// saturate at a load that the generator can exceed.
+    pub replica_core_count: Option<usize>,
     /// The length of a round.
     pub round_seconds: Option<u32>,
     /// Closes each round once every phone has its verdict or has dropped out. With a long round, a

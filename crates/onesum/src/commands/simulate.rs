@@ -137,7 +137,12 @@ fn load_scenario(path: &Path, arguments: &Arguments) -> anyhow::Result<Scenario>
 }
 
 fn run_phones(scenario: Scenario, arguments: &Arguments) -> anyhow::Result<Report> {
-    let phone_count = arguments.shard.list_phones(scenario.phone_count).count() as u64;
+    let count_phones = |phone_count| arguments.shard.list_phones(phone_count).count() as u64;
+    let phone_count: u64 = scenario
+        .list_phone_counts()
+        .into_iter()
+        .map(count_phones)
+        .sum();
     let progress_bar =
         output::create_progress_bar("phones", phone_count * u64::from(scenario.round_count));
     let result = runtime::block_on(async {
