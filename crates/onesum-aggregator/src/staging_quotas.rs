@@ -68,6 +68,17 @@ impl StagingBudget {
         })
     }
 
+    #[cfg(test)]
+    pub fn with_memory(memory_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            memory_bytes,
+            resident_bytes: 0,
+            spill_bytes: 0,
+            unused_bytes: 0,
+            accounts: Mutex::default(),
+        })
+    }
+
     /// Adds a task that always has `guaranteed_share` and `reserved_bytes`. The result does not depend on the
     /// uploads in progress.
     pub fn open_quota(
@@ -98,6 +109,16 @@ impl StagingBudget {
             budget: Arc::clone(self),
             id,
         })
+    }
+
+    /// Counts the tasks that have an upload in staging.
+    pub fn count_busy_tasks(&self) -> usize {
+        let accounts = self.accounts.lock();
+        accounts
+            .by_id
+            .values()
+            .filter(|one| one.used_share > 0.0)
+            .count()
     }
 
     /// Returns the share that reservations of `reserved_bytes` in all take.
@@ -217,16 +238,6 @@ mod tests {
 
     const SLOT_COUNT: usize = 1_000;
 
-    fn create_budget() -> Arc<StagingBudget> {
-        let config = StagingConfig {
-            memory_bytes: None,
-            resident_bytes: None,
-            spill_bytes: 0,
-            spill_directory: Default::default(),
-        };
-        StagingBudget::new(&config, SLOT_COUNT as u64, 0)
-    }
-
     fn to_share(slot_count: usize) -> f64 {
         slot_count as f64 / SLOT_COUNT as f64
     }
@@ -240,7 +251,7 @@ mod tests {
 
     #[test]
     fn a_busy_task_takes_most_of_the_budget_and_yields_to_another() {
-        let budget = create_budget();
+        let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
         let first = budget.open_quota(to_share(1), 0).unwrap();
         assert_eq!(first.compute_max_share(), 1.0);
         let second = budget.open_quota(to_share(1), 0).unwrap();
@@ -265,7 +276,7 @@ mod tests {
 
     #[test]
     fn a_reservation_leaves_room_for_other_tasks_and_expires() {
-        let budget = create_budget();
+        let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
         let [first, second] = [0, 50].map(|bytes| budget.open_quota(0.0, bytes).unwrap());
         let error = budget.open_quota(0.0, 701).err().unwrap().to_string();
         assert!(error.contains("3 tasks need 1 more bytes"), "{error}");

@@ -609,6 +609,7 @@ impl TaskRuntime {
             self.node.settings.commit_interval,
             onesum_crypto::MaskedSum::get_checkpoint_size(layout),
             self.task.staging.slot_count(),
+            self.task.staging.get_quota().budget.clone(),
         )
     }
 
@@ -634,6 +635,7 @@ impl TaskRuntime {
 
     pub fn build_publisher(&self) -> CoveragePublisher {
         CoveragePublisher {
+            pacing: self.build_pacing(),
             process: self.process,
             commit_interval: self.node.settings.commit_interval,
             ledger: self.task.ledger.clone(),

@@ -55,7 +55,7 @@ impl Certifier<'_> {
     /// A partial batch starts once in the batching interval, and only if it would not queue behind
     /// another. So batches are full when the replicas are the bottleneck.
     async fn wait_for_batch(&self, last_started_at: Option<Instant>) -> Vec<QueuedUpload> {
-        let (interval, now) = (self.pacing.batching_interval, Instant::now());
+        let (interval, now) = (self.pacing.compute_batching_interval(), Instant::now());
         let mut deadline = last_started_at.map_or(now, |time| time + interval);
         self.queue.wait_for_validated(1).await;
         let full_count =

@@ -1,14 +1,17 @@
 //! Decides how long uploads queue before they are committed.
 //!
 //! A commit costs two copies of the sum in the stores, and one event at every node. So the interval
-//! grows with the sum and with the node count, up to the configured maximum.
+//! grows with the sum, the node count and the count of busy tasks, up to the configured maximum.
 //!
 //! A node's reads of the ledger wait behind every batch on its link. So where batches delay those
 //! reads, they become smaller, and the nodes stay ready.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use crate::staging_quotas::StagingBudget;
 
 /// Keeps a batch record near 560 KB, well under etcd's request limit.
 const MAX_COMMIT_SIZE: usize = 2_048;
@@ -26,9 +29,15 @@ const MIN_CLUSTER_INTERVAL: Duration = Duration::from_millis(50);
 /// A batch costs each verifier as much as one more upload, so a longer wait would save little.
 const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(100);
 
+/// However many tasks are busy, a node starts one commit in this time, on average, and three partial batches.
+/// Most of the cost of either does not depend on its uploads. See `journal/task-isolation.md`.
+const MIN_NODE_INTERVAL: Duration = Duration::from_millis(12);
+const BATCHES_PER_NODE_INTERVAL: u32 = 3;
+
 pub(crate) struct Pacing {
-    /// The shortest time from the start of one batch's certification to that of a partial batch.
-    pub batching_interval: Duration,
+    /// Counts the node's busy tasks.
+    budget: Arc<StagingBudget>,
+    batching_interval: Duration,
     max_interval: Duration,
     /// The mean time between two commits of the cluster, unless `max_interval` requires a shorter one.
     cluster_interval: Duration,
@@ -38,12 +47,18 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(max_interval: Duration, sum_size: usize, staging_slot_count: usize) -> Self {
+    pub fn new(
+        max_interval: Duration,
+        sum_size: usize,
+        staging_slot_count: usize,
+        budget: Arc<StagingBudget>,
+    ) -> Self {
         let size_ratio = sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64;
         let cluster_interval = max_interval.mul_f64(size_ratio).max(MIN_CLUSTER_INTERVAL);
         Self {
             batching_interval: (cluster_interval.min(max_interval) / 4)
                 .clamp(Duration::from_millis(1), MAX_BATCHING_INTERVAL),
+            budget,
             max_interval,
             cluster_interval,
             urgent_length: (staging_slot_count / 4).clamp(1, MAX_COMMIT_SIZE),
@@ -65,7 +80,21 @@ impl Pacing {
 
     /// Returns the time from the start of one of a node's commits to the start of the next.
     pub fn compute_interval(&self, node_count: usize) -> Duration {
-        (self.cluster_interval.mul_f64(node_count.max(1) as f64)).min(self.max_interval)
+        let own_interval = self.cluster_interval.mul_f64(node_count.max(1) as f64);
+        own_interval
+            .max(self.compute_shared_interval())
+            .min(self.max_interval)
+    }
+
+    /// Returns the shortest time from the start of one batch's certification to that of a partial batch.
+    pub fn compute_batching_interval(&self) -> Duration {
+        (self.batching_interval).max(self.compute_shared_interval() / BATCHES_PER_NODE_INTERVAL)
+    }
+
+    /// Returns the part of each wait that the node's other busy tasks cause. It is zero without any.
+    pub fn compute_shared_interval(&self) -> Duration {
+        let other_count = self.budget.count_busy_tasks().saturating_sub(1);
+        (MIN_NODE_INTERVAL * other_count as u32).min(self.max_interval)
     }
 }
 
@@ -74,9 +103,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_intervals_grow_with_the_busy_tasks() {
+        let budget = StagingBudget::with_memory(1_000);
+        let pacing = Pacing::new(Duration::from_secs(1), 1_000, 100, budget.clone());
+        let quotas = [(); 51].map(|()| budget.open_quota(0.0, 0).unwrap());
+        let get_intervals_ms = || {
+            [
+                pacing.compute_interval(3),
+                pacing.compute_batching_interval(),
+            ]
+            .map(|one| one.as_millis())
+        };
+        assert_eq!(get_intervals_ms(), [150, 12]);
+        assert!(quotas.iter().all(|quota| quota.try_set_share(0.001)));
+        assert_eq!(get_intervals_ms(), [600, 200]);
+    }
+
+    #[test]
     fn the_interval_grows_with_the_sum_and_the_node_count_up_to_the_maximum() {
         let compute_interval_ms = |sum_size, node_count| {
-            let pacing = Pacing::new(Duration::from_secs(1), sum_size, 100);
+            let pacing = Pacing::new(Duration::from_secs(1), sum_size, 100, StagingBudget::with_memory(1));
             pacing.compute_interval(node_count).as_millis()
         };
         assert_eq!(
@@ -89,7 +135,7 @@ mod tests {
 
     #[test]
     fn the_batch_limit_follows_the_delay_of_the_last_batch() {
-        let pacing = Pacing::new(Duration::from_secs(1), 1_000, 100);
+        let pacing = Pacing::new(Duration::from_secs(1), 1_000, 100, StagingBudget::with_memory(1));
         for (entry_count, delay_ms, expected_limit) in [
             (300, 9_000, 50),
             (50, 30_000, MIN_BATCH_LIMIT),

@@ -13,6 +13,7 @@ use onesum_state::retry::FailureLog;
 use onesum_storage::Ledger;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::pacing::Pacing;
 use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::jitter::Jitter;
@@ -33,6 +34,7 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct CoveragePublisher {
     pub process: ProcessId,
     pub commit_interval: Duration,
+    pub pacing: Pacing,
     pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
     pub watermarks: Arc<Watermarks>,
@@ -54,7 +56,8 @@ impl CoveragePublisher {
             if let Ok(Err(error)) = timeout(PASS_TIMEOUT, pass).await {
                 self.failures.back_off("coverage", error).await?;
             }
-            sleep_until(started_at + MIN_WATERMARK_INTERVAL.min(self.commit_interval)).await;
+            let interval = MIN_WATERMARK_INTERVAL.max(self.pacing.compute_batching_interval());
+            sleep_until(started_at + interval.min(self.commit_interval)).await;
         }
     }
 
@@ -73,7 +76,10 @@ impl CoveragePublisher {
                 (is_leader || logs.iter().all(is_done)).then_some(is_leader)
             });
             let max_jitter = FALLBACK_SPACING.mul_f64(node_count as f64);
-            let delay = MIN_FALLBACK_DELAY + self.jitter.draw_value(Duration::ZERO..=max_jitter);
+            // A leader that is merely busy with other tasks would only get more load from further writers.
+            let delay = MIN_FALLBACK_DELAY
+                + self.pacing.compute_shared_interval()
+                + self.jitter.draw_value(Duration::ZERO..=max_jitter);
             if timeout(delay, is_leader).await != Ok(false) {
                 return;
             }

@@ -276,7 +276,8 @@ impl Submissions {
         let guard = self.pending_verdicts.register_upload(&round, entry);
         let commit_interval = self.pacing.compute_interval(self.count_nodes());
         let window_guard = self.admission.track_verdict(commit_interval);
-        let min_duration = self.quorum.estimate_round_trip() + self.pacing.batching_interval;
+        let min_duration =
+            self.quorum.estimate_round_trip() + self.pacing.compute_batching_interval();
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
         let (losses, validation) = (Arc::clone(&self.losses), Arc::clone(&self.validation));
         let admission = Arc::clone(&self.admission);
