@@ -290,9 +290,13 @@ pub(crate) async fn create_fleet(
     resources: &Resources,
     options: &RunOptions,
 ) -> Result<Fleet, SimulationError> {
-    let upload_size = compute_upload_size(&task.trust.task);
+    let spec = match task.name {
+        Some(_) => task.trust.task.for_round(task.first_round),
+        None => &task.trust.task,
+    };
+    let upload_size = compute_upload_size(spec);
     let chunks = ChunkPool::new(upload_size, scenario.generator.max_buffer_bytes);
-    let updates = UpdateSource::new(&task.trust.task, scenario.seed);
+    let updates = UpdateSource::new(spec, scenario.seed);
     let (round_duration, slot_count) = (task.round_duration, resources.slot_count);
     let workers = resources.workers.clone();
 
@@ -310,7 +314,7 @@ pub(crate) async fn create_fleet(
     Ok(Fleet {
         committer,
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
-        plain_sums: PlainSums::new(&scenario, &task.trust.task),
+        plain_sums: PlainSums::new(&scenario, spec),
         scenario,
         trust: task.trust.clone(),
         urls: target.urls.clone().into(),

@@ -117,22 +117,17 @@ pub(crate) async fn wait_for_first_round(
 /// Asks every aggregator for the open round independently, so that one that is paused, stale or
 /// backed off from cannot delay the phones.
 pub(crate) struct RoundPoller {
-    /// One for each spec of the task.
-    trusts: Vec<Arc<Trust>>,
+    trust: Arc<Trust>,
     transport: HttpTransport,
     urls: Vec<Url>,
 }
 
 impl RoundPoller {
     pub fn new(trust: Arc<Trust>, urls: &[Url]) -> Result<Self, SimulationError> {
-        Self::for_specs(vec![trust], urls)
-    }
-
-    pub fn for_specs(trusts: Vec<Arc<Trust>>, urls: &[Url]) -> Result<Self, SimulationError> {
         Ok(Self {
-            transport: HttpTransport::new(trusts[0].tls_authority.as_deref(), urls)?,
+            transport: HttpTransport::new(trust.tls_authority.as_deref(), urls)?,
             urls: urls.to_vec(),
-            trusts,
+            trust,
         })
     }
 
@@ -186,7 +181,7 @@ impl RoundPoller {
 
     async fn poll_once(&self, url: &Url) -> Option<Opening> {
         let asked_at = Instant::now();
-        let request = http::Request::get(build_task_url(&self.trusts[0], url, CURRENT_ROUND_PATH)?)
+        let request = http::Request::get(build_task_url(&self.trust, url, CURRENT_ROUND_PATH)?)
             .body(None)
             .ok()?;
         let (head, body) = self.transport.send(request).await.ok()?.into_parts();
@@ -196,11 +191,7 @@ impl RoundPoller {
         {
             return Some(Opening::after_last_round(asked_at));
         }
-        let verify_reply =
-            |trust: &Arc<Trust>| OpenRound::verify_reply(trust, head.status.as_u16(), &body).ok();
-        Some(Opening::from_reply(
-            &self.trusts.iter().find_map(verify_reply)?,
-            asked_at,
-        ))
+        let reply = OpenRound::verify_reply(&self.trust, head.status.as_u16(), &body).ok()?;
+        Some(Opening::from_reply(&reply, asked_at))
     }
 }

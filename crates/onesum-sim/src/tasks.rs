@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use onesum_client::{Client, TaskOptions};
-use onesum_protocol::catalogue::{TaskEntry, TaskPhase, TaskVersion};
+use onesum_protocol::catalogue::{TaskEntry, TaskPhase};
 use onesum_protocol::{RoundNumber, SigningKey};
 use tokio::sync::Barrier;
 use tokio::time::{sleep, timeout};
@@ -17,7 +17,6 @@ use crate::run::{
     Resources, TaskTarget, create_fleet, create_runner, find_first_opening, train_rounds,
 };
 use crate::scenario::TaskPlan;
-use crate::schedule::RoundPoller;
 use crate::target::Target;
 use crate::{RunOptions, Scenario, SimulationError};
 
@@ -78,7 +77,7 @@ impl<'a> TaskDriver<'a> {
         };
         let plans = scenario.plan_tasks(target.trust.task.parameters().dimension);
         let (early, late): (Vec<_>, Vec<_>) =
-            plans.into_iter().partition(|plan| plan.start_share == 0.0);
+            plans.into_iter().partition(|plan| plan.start_delay == 0.0);
         let entries = try_join_all(early.iter().map(|plan| driver.create_task(plan))).await?;
         if let Some(before) = cost_before {
             let after = measure_idle_cost().await;
@@ -119,11 +118,7 @@ impl<'a> TaskDriver<'a> {
                     let runners = match runners.clone() {
                         Some(runners) => runners,
                         None => {
-                            sleep(
-                                (round_duration * self.scenario.round_count)
-                                    .mul_f64(plan.start_share),
-                            )
-                            .await;
+                            sleep(round_duration.mul_f64(plan.start_delay)).await;
                             self.create_runners(plan, &self.create_task(plan).await?, None)
                                 .await?
                         }
@@ -168,12 +163,9 @@ impl<'a> TaskDriver<'a> {
         entry: &TaskEntry,
         barrier: Option<&Arc<Barrier>>,
     ) -> Result<Vec<Arc<RoundRunner>>, SimulationError> {
-        let derive_trust =
-            |version: &TaskVersion| Ok(Arc::new(self.target.trust.for_task(&version.definition)?));
-        let trusts = (entry.versions.iter().map(derive_trust))
-            .collect::<Result<Vec<_>, SimulationError>>()?;
+        let trust = Arc::new(self.target.trust.for_versions(&entry.versions)?);
         let mut runners = Vec::new();
-        for (version, trust) in entry.versions.iter().zip(&trusts) {
+        for version in &entry.versions {
             let task = TaskTarget {
                 name: Some(&plan.name),
                 trust: trust.clone(),
@@ -191,7 +183,6 @@ impl<'a> TaskDriver<'a> {
             .await?;
             let mut runner =
                 create_runner(fleet, self.target, task, &self.resources, self.options)?;
-            runner.poller = RoundPoller::for_specs(trusts.clone(), &self.target.urls)?;
             barrier
                 .into_iter()
                 .for_each(|barrier| runner.start_together(barrier));
@@ -240,10 +231,10 @@ impl<'a> TaskDriver<'a> {
             result = result.and(tokio::try_join!(rounds, retirement).map(drop));
         }
         let find_dimension = |round| {
-            RoundRunner::select(runners, round)
-                .fleet
+            last.fleet
                 .trust
                 .task
+                .for_round(round)
                 .parameters()
                 .dimension
         };

@@ -122,7 +122,12 @@ mod tests {
     #[test]
     fn the_interval_grows_with_the_sum_and_the_node_count_up_to_the_maximum() {
         let compute_interval_ms = |sum_size, node_count| {
-            let pacing = Pacing::new(Duration::from_secs(1), sum_size, 100, StagingBudget::with_memory(1));
+            let pacing = Pacing::new(
+                Duration::from_secs(1),
+                sum_size,
+                100,
+                StagingBudget::with_memory(1),
+            );
             pacing.compute_interval(node_count).as_millis()
         };
         assert_eq!(
@@ -135,7 +140,12 @@ mod tests {
 
     #[test]
     fn the_batch_limit_follows_the_delay_of_the_last_batch() {
-        let pacing = Pacing::new(Duration::from_secs(1), 1_000, 100, StagingBudget::with_memory(1));
+        let pacing = Pacing::new(
+            Duration::from_secs(1),
+            1_000,
+            100,
+            StagingBudget::with_memory(1),
+        );
         for (entry_count, delay_ms, expected_limit) in [
             (300, 9_000, 50),
             (50, 30_000, MIN_BATCH_LIMIT),

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::body::Body;
+use super::connections::UploadSlot;
 use super::recorder::{Recorder, read_offset};
 use crate::plan::{Fault, FaultKind, Speed};
 
@@ -63,6 +64,7 @@ pub(super) struct Sender {
     /// It replaces the bytes of each upload. The phone frees it once it has its verdict or drops out.
     pub body: Arc<OnceLock<Weak<Body>>>,
     pub lag: TransferLag,
+    pub slot: Arc<Mutex<UploadSlot>>,
 }
 
 pub(super) struct Link {

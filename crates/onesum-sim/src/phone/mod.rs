@@ -5,6 +5,7 @@
 mod body;
 mod buffer;
 mod commitments;
+mod connections;
 mod download;
 mod link;
 mod misbehave;
@@ -18,7 +19,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_client::{Client, ClientError, ClientOptions, HttpTransport};
+use onesum_client::{Client, ClientError, ClientOptions};
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -30,6 +31,7 @@ use url::Url;
 
 pub(crate) use self::buffer::ChunkPool;
 pub(crate) use self::commitments::UpdateCommitter;
+use self::connections::Connections;
 use self::link::{Link, Sender, Shape};
 pub(crate) use self::prepare::{Preparer, ProvedUpload};
 pub use self::recorder::Recorder;
@@ -169,7 +171,7 @@ impl Phone {
             urls,
             ..
         } = &*self.cohort.fleet;
-        let http = HttpTransport::new(trust.tls_authority.as_deref(), urls)?;
+        let http = Connections::new(self.cohort.fleet.clone(), self.sender.clone());
         let shape = Shape {
             uplink: self.plan.uplink,
             downlink: self.plan.downlink,

@@ -11,6 +11,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Phone;
 use super::body::BodyMemory;
+use super::connections::UploadSlot;
 use super::prepare::{Memory, Prepared, Preparer};
 use crate::Behavior;
 use crate::history::AttemptResult;
@@ -42,7 +43,8 @@ impl Phone {
         activity: TaskTrackerToken,
     ) -> Attempt {
         let fleet = &self.cohort.fleet;
-        let _slot = fleet.upload_slots.acquire().await;
+        let slot = fleet.upload_slots.clone().acquire_owned().await;
+        *self.sender.slot.lock() = slot.map_or(UploadSlot::Unneeded, UploadSlot::Held);
         let mut attempt = Attempt {
             lag: start.elapsed(),
             prepare_time: Duration::ZERO,
@@ -65,6 +67,7 @@ impl Phone {
             result = self.follow_script(&mut attempt, activity) => result,
             () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
+        *self.sender.slot.lock() = UploadSlot::Unneeded;
         attempt.result = result.unwrap_or_else(|error| AttemptResult::from(&*error));
         attempt.transfer_lag = self.sender.lag.get_total();
         attempt.lag += attempt.transfer_lag;

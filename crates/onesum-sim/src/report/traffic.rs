@@ -38,7 +38,8 @@ pub struct Traffic {
     pub on_time: ReceiptShare,
     /// Those of them with an uplink in the slowest tenth.
     pub on_time_slowest_decile: ReceiptShare,
-    /// The phones of `on_time` that have no receipt, and that the generator's lag made late.
+    /// The phones of `on_time` that have no receipt, that the generator's lag made late, and that the service
+    /// had not refused as `overloaded` before the deadline.
     pub late_from_lag_count: u64,
     /// Every request.
     pub request_count: u64,
@@ -210,7 +211,11 @@ impl Traffic {
         if record.is_in_slowest_decile {
             self.on_time_slowest_decile += phone;
         }
-        self.late_from_lag_count += u64::from(record.due > deadline && !is_receipted);
+        let refusal = Some(Reply::Problem(ErrorCode::Overloaded));
+        let was_refused =
+            (record.exchanges.iter()).any(|one| one.reply == refusal && one.end <= deadline);
+        self.late_from_lag_count +=
+            u64::from(record.due > deadline && !is_receipted && !was_refused);
     }
 
     fn add_exchanges(&mut self, record: &PhoneRecord) {

@@ -22,7 +22,7 @@ pub struct TaskSettings {
     pub min_phone_count: u32,
     /// The created tasks take these in turn. The default is the first task's.
     pub dimensions: Vec<u32>,
-    /// The last tasks, which are created one by one during the first half of the run.
+    /// The last tasks, which are created one by one during the first round of the others.
     pub late_count: u32,
     /// The last tasks, whose dimension grows by a half as early as the service allows.
     pub reshaped_count: u32,
@@ -58,8 +58,8 @@ pub(crate) struct TaskPlan {
     pub dimension: u32,
     /// It has the task's own `phone_count` and `seed`.
     pub scenario: Scenario,
-    /// The share of the run's rounds that precedes its creation.
-    pub start_share: f64,
+    /// The time from the start of the run to its creation, in rounds.
+    pub start_delay: f64,
     pub is_idle: bool,
     pub is_reshaped: bool,
     pub is_retired: bool,
@@ -129,9 +129,9 @@ impl Scenario {
                     faults: FaultSettings::default(),
                     ..self.clone()
                 },
-                start_share: match is_idle {
+                start_delay: match is_idle {
                     true => 0.0,
-                    false => f64::from(late_rank) / f64::from(2 * tasks.late_count.max(1)),
+                    false => f64::from(late_rank) / f64::from(tasks.late_count.max(1)),
                 },
                 is_idle,
                 is_reshaped: !is_idle && index + tasks.reshaped_count >= tasks.count,
@@ -155,7 +155,7 @@ mod tests {
             (
                 plan.scenario.phone_count,
                 plan.dimension,
-                plan.start_share,
+                plan.start_delay,
                 flags,
             )
         };
@@ -166,8 +166,8 @@ mod tests {
                 (3_000, 10, 0.0, [0, 0, 1]),
                 (2_000, 20, 0.0, [0, 0, 0]),
                 (1_500, 10, 0.0, [0, 1, 0]),
-                (1_200, 20, 0.25, [0, 1, 0]),
-                (1_200, 10, 0.5, [0, 1, 0]),
+                (1_200, 20, 0.5, [0, 1, 0]),
+                (1_200, 10, 1.0, [0, 1, 0]),
                 (1_200, 20, 0.0, [1, 0, 0]),
             ]
         );
