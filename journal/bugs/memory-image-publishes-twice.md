@@ -30,4 +30,4 @@ A fix must therefore hear some state outside the reverted machines before every 
 | Disks and memory are reverted or cloned | No device with a later witness before the deadline |
 | Disks are reverted, and the hosts reboot | 1,000 confirmations, or uploads to one round, before the first such device, a wrong `onesum confirm`, or a hostile aggregator. A lost receipt is such a witness, except in an app of an earlier build. |
 | The same, with a snapshot from before the epoch's ratchet, or from release 0.1.0 | No such device before the deadline, since nothing tells that start from the first |
-| Separate hosts are installed again from `init`'s output, within seven days, on rebooted or new hosts | The same |
+| Separate hosts are installed again from `init`'s output, within seven days, on rebooted or new hosts | Devices whose trust file lacks the [pinned genesis](../pinned-genesis.md) |

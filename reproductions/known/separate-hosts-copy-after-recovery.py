@@ -135,13 +135,14 @@ def check_promise(hosts):
         run_command("cp", "-a", machines / "main", backup / "main")
         hosts.start_hosts("main")
 
-    devices = onesum.Enroller(hosts.root / "task").enroll_devices(2000, hosts.root / "devices")
     for name in REPLICA_HOSTS:
         shutil.copytree(
             machines / name, backup / name, ignore=shutil.ignore_patterns("data", "platform.permit")
         )
     hosts.start_hosts("main", *REPLICA_HOSTS)
     hosts.wait_for_verdict(accepts_halt=False)
+    run_command(BINARY, "pin-genesis", hosts.root / "task")
+    devices = onesum.Enroller(hosts.root / "task").enroll_devices(2000, hosts.root / "devices")
     hosts.stop_hosts(*REPLICA_HOSTS)
     replace_machines(*REPLICA_HOSTS)
     hosts.start_hosts(*REPLICA_HOSTS)

@@ -437,6 +437,11 @@ class Deployment:
     def add_members(self, cohort, member_count, model=None):
         first_index = len(cohort.device_ids)
         if missing_count := max(0, first_index + member_count - len(self.devices)):
+            if (
+                len(self.host_directories) > 1
+                and "genesis_digest" not in self.trust_path.read_text()
+            ):
+                self.run("pin-genesis", self.directory, *(f"--url={url}" for url in self.urls))
             enroller = onesum.Enroller(self.directory)
             self.devices += enroller.enroll_devices(missing_count, self.root / "devices")
         client, devices = self.create_client(), self.devices[first_index:][:member_count]

@@ -10,15 +10,10 @@ use onesum_protocol::{Digest, Document, EpochChain, Hashable, Trust};
 use url::Url;
 
 use crate::files::{self, Mode};
+use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, layout};
 
 impl Deployment {
-    /// Whether a copy of the hosts' directories could sign a second genesis that the trust file accepts.
-    /// On one host, no copy has a valid permit.
-    pub fn needs_genesis_pin(&self) -> bool {
-        self.spec.topology.has_separate_hosts() && self.trust.genesis_digest.is_none()
-    }
-
     /// Adds the digest of the running service's genesis to the deployment's trust file, and returns it. It
     /// asks `urls`, or else the deployment's aggregators. It never replaces a digest.
     pub async fn pin_genesis(&mut self, mut urls: Vec<Url>) -> Result<Digest, ClusterError> {
@@ -47,6 +42,17 @@ impl Deployment {
         files::replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
         Ok(digest)
     }
+}
+
+/// Whether a copy of the hosts' directories could sign a second genesis that the trust file in `directory`
+/// accepts. On one host, no copy has a valid permit.
+pub(crate) fn needs_genesis_pin(directory: &Path) -> Result<bool, ClusterError> {
+    let path = (directory.join(layout::AUTHORITY_DIRECTORY)).join(layout::DEPLOYMENT_FILE);
+    // A machine that only enrols devices may have the enrolment key alone.
+    let spec: Option<DeploymentSpec> =
+        path.exists().then(|| files::read_toml(&path)).transpose()?;
+    Ok(spec.is_some_and(|spec| spec.topology.has_separate_hosts())
+        && files::read_trust(directory)?.genesis_digest.is_none())
 }
 
 /// Keeps the chain of `trust`, so that a recovery from an earlier state loses no roster and no policy.

@@ -11,6 +11,7 @@ use onesum_protocol::{
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
+use crate::chain_file::needs_genesis_pin;
 use crate::deployment::find_authority_directory;
 use crate::roster_change::RosterChangeFile;
 use crate::{ClusterError, Deployment, LinkOptions, files, layout, secrets};
@@ -25,13 +26,16 @@ pub struct Enroller {
 impl Enroller {
     /// Reads the enrolment key of the deployment in `directory`, and checks it against the task.
     ///
-    /// Fails while `directory` still holds a separate host's platform secret, so that no device
-    /// can upload before the key ceremony is complete.
+    /// Fails while `directory` still holds a separate host's platform secret, or its trust file
+    /// lacks the genesis of separate hosts, so that no device can upload before the key ceremony is complete.
     pub fn open(directory: &Path) -> Result<Self, ClusterError> {
         if let Some(path) = secrets::list_original_secrets(directory).next() {
             return Err(ClusterError::OriginalSecretRemains(path));
         }
         let authority_directory = find_authority_directory(directory)?;
+        if needs_genesis_pin(directory)? {
+            return Err(ClusterError::GenesisUnpinned(directory.to_owned()));
+        }
         let path = authority_directory.join(layout::ENROLMENT_KEY_FILE);
         let key = files::read_key(&path)?;
         // No node need be running, so the last roster that this authority has proposed stands for the current one.

@@ -161,6 +161,10 @@ pub enum ClusterError {
         "{0} is still on this machine, and with a second one decrypts every update; copy its host's directory to that host, and delete it here"
     )]
     OriginalSecretRemains(PathBuf),
+    #[error(
+        "the trust file of {0} pins no genesis, so its devices would also accept a second installation; start the hosts, run `onesum pin-genesis DIR`, and give devices the trust file afterwards"
+    )]
+    GenesisUnpinned(PathBuf),
 }
 
 impl ClusterError {

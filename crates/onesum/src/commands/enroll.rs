@@ -4,11 +4,13 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::ArgGroup;
-use onesum_cluster::Enroller;
+use onesum_cluster::{ClusterError, Deployment, Enroller};
 use onesum_protocol::PublicKey;
 
 use crate::output::{create_progress_bar, print_line};
+use crate::runtime;
 
 #[derive(clap::Args)]
 #[command(group = ArgGroup::new("devices").required(true))]
@@ -28,8 +30,14 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let enroller = Enroller::open(&arguments.directory)?;
-    super::pin_genesis::pin_if_running(&arguments.directory);
+    let enroller = match Enroller::open(&arguments.directory) {
+        Err(error @ ClusterError::GenesisUnpinned(_)) => {
+            let mut deployment = Deployment::open(&arguments.directory)?;
+            runtime::block_on(async { deployment.pin_genesis(Vec::new()).await.context(error) })?;
+            Enroller::open(&arguments.directory)?
+        }
+        result => result?,
+    };
     if let Some(public_key) = arguments.public_key {
         print_line(
             enroller

@@ -29,19 +29,3 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ))?;
     Ok(ExitCode::SUCCESS)
 }
-
-/// Pins the genesis of the deployment in `directory`, if it needs that and is running.
-pub fn pin_if_running(directory: &std::path::Path) {
-    // An enrolment needs neither the lock nor the TLS authority.
-    let Some(mut deployment) = Deployment::open(directory)
-        .ok()
-        .filter(Deployment::needs_genesis_pin)
-    else {
-        return;
-    };
-    if let Err(error) = runtime::block_on(async { Ok(deployment.pin_genesis(Vec::new()).await?) }) {
-        tracing::warn!(
-            "the trust file pins no genesis yet ({error:#}); once the hosts run, use `onesum pin-genesis DIR` before you give it to devices"
-        );
-    }
-}

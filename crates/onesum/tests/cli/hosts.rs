@@ -123,6 +123,11 @@ fn a_pinned_trust_file_takes_no_round_of_a_second_installation_until_the_owners_
         (supervisors.iter_mut()).for_each(|supervisor| drop(supervisor.wait_until_ready()));
         supervisors
     };
+    workspace.expect_failure(
+        "enroll task --count 1 --output devices",
+        1,
+        "onesum pin-genesis",
+    );
     let first = install_hosts();
     workspace.expect_success("enroll task --count 1 --output devices");
     let digest = workspace.read_trust().genesis_digest.unwrap();
@@ -433,7 +438,7 @@ fn no_device_is_enrolled_until_the_original_platform_secrets_are_deleted() {
         workspace.expect_failure(command, 1, "platform.key is still on this machine");
         fs::remove_dir_all(workspace.resolve("task/hosts").join(name)).unwrap();
     }
-    workspace.expect_success(command);
+    workspace.expect_failure(command, 1, "pins no genesis");
 }
 
 #[test]

@@ -137,6 +137,7 @@ async fn hosts_move_under_load_and_a_backup_is_restored_at_new_addresses() {
     hosts.update_hosts();
     hosts.start_nodes();
     hosts.wait_until_ready().await;
+    hosts.workspace.expect_success("pin-genesis task");
     let enroller = Enroller::open(&hosts.workspace.resolve("task")).unwrap();
     let enroll_devices =
         |count| -> Vec<Device> { (0..count).map(|_| enroller.enroll_device()).collect() };
