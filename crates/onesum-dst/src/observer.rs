@@ -28,7 +28,7 @@ impl Observer {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         let transport = Arc::new(DirectTransport(cluster.clone()));
         let reader = PublicReader::new(
-            cluster.get_trust(),
+            cluster.get_recording_trust(),
             cluster.urls.clone(),
             cluster.clock,
             transport,

@@ -64,7 +64,7 @@ impl Phones {
         ));
         let (number, device_id) = (round.number(), device.device().id());
         let recorder = Recorder::new(
-            cluster.get_trust(),
+            cluster.get_recording_trust(),
             cluster.urls.clone(),
             cluster.clock,
             number,
@@ -235,7 +235,7 @@ impl Phones {
             })) if *used_round == round.number()
                 && self.cluster.get_last_round() > round.number()
                 && self.cluster.rollbacks.may_have_lost_log(round.number())
-                && self.count_stale_keys(round) > self.cluster.plan.replica_set.spare_count() =>
+                && self.count_stale_keys(round) > count_spare_envelopes(round) =>
             {
                 AttemptResult::DroppedOut
             }
@@ -252,7 +252,7 @@ impl Phones {
                     && plan.behavior != Behavior::Unmodified
                     && self.count_stale_keys(round)
                         + usize::from(plan.behavior == Behavior::DamagedEnvelope)
-                        > self.cluster.plan.replica_set.spare_count() =>
+                        > count_spare_envelopes(round) =>
             {
                 trace::add_count("phones with too few usable envelopes", 1);
                 AttemptResult::DroppedOut
@@ -260,6 +260,14 @@ impl Phones {
             Some(Err(error)) => error.into(),
         }
     }
+}
+
+/// A round keeps the seed count of the roster that described it.
+fn count_spare_envelopes(round: &Round) -> usize {
+    let replica_set = onesum_protocol::ReplicaSet::from_count(round.seed_count().into());
+    replica_set
+        .expect("a verified round has 4 or 6 seeds")
+        .spare_count()
 }
 
 fn bind_model(round: Round, behavior: Behavior) -> Round {

@@ -205,8 +205,10 @@ pub fn check_exchange(
             None => Ok(()),
         },
         (_, Some(Reply::Problem(InvalidUpload | WrongModel))) => Ok(()),
-        // It is no verdict. A phone that then gives up has a failed attempt.
-        (_, Some(Reply::Problem(ErrorCode::StaleRoundKeys))) => Ok(()),
+        // Neither is a verdict. A phone that then gives up has a failed attempt.
+        (_, Some(Reply::Problem(ErrorCode::StaleRoundKeys | ErrorCode::UntrustedReceiptKey))) => {
+            Ok(())
+        }
         (Request::Upload(_), Some(Reply::Problem(code))) if !Problem::new(code, "").retry => {
             Err(Discrepancy::RejectedUpload(device_id, code))
         }

@@ -3,6 +3,8 @@
 use onesum_admin::StoreChange;
 use onesum_protocol::api::{Status, StoreStatus};
 use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_state::blobs::locate_checkpoint;
+use onesum_state::ledger::RoundLog;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{Backend, BlobName, StoreAddress, StoreId};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -221,17 +223,27 @@ async fn every_node_follows_stores_that_move_and_move_back() {
     let cluster = Cluster::new(2);
     let (first, second) = (cluster.start_node().await, cluster.start_node().await);
     let mut phones = cluster.fill_round(&first, 1_000).await;
-    let originals = Vec::from_iter(cluster.stores.iter().map(MemoryBackend::create_snapshot));
-    move_stores(&cluster, "blobs", "moved").await;
     let list_checkpoints = async || {
         let lists = cluster.stores.iter().map(|store| store.list("checkpoints"));
         futures::future::try_join_all(lists).await.unwrap().concat()
     };
+    wait_until_async("only the log's checkpoints remain", async || {
+        let log = RoundLog::read(&cluster.ledger, RoundNumber::FIRST, u32::MAX)
+            .await
+            .unwrap();
+        let checkpoints = log.list_checkpoints().into_iter();
+        let names = Vec::from_iter(checkpoints.map(|one| locate_checkpoint(log.round(), one).name));
+        list_checkpoints()
+            .await
+            .iter()
+            .all(|name| names.contains(name))
+    })
+    .await;
+    let originals = Vec::from_iter(cluster.stores.iter().map(MemoryBackend::create_snapshot));
+    move_stores(&cluster, "blobs", "moved").await;
     let old_names = list_checkpoints().await;
     phones.extend(cluster.fill_round(&second, 1).await);
-    // A pass of maintenance that began before the move may still delete some.
-    let names = list_checkpoints().await;
-    assert!(names.iter().all(|name| old_names.contains(name)));
+    assert_eq!(list_checkpoints().await, old_names);
 
     move_stores(&cluster, "moved", "blobs").await;
     swap_disks(&cluster, &originals);

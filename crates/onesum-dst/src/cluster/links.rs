@@ -39,9 +39,9 @@ pub(super) const FULL_DISK_MESSAGE: &str = "no space left on device";
 /// Starts an operator's command, which exits when the guard is dropped.
 pub fn connect_admin(cluster: &Arc<Cluster>) -> (Admin, DropGuard) {
     let process = Process::new(cluster.network.clone(), Host::Operator);
-    let trust = (*cluster.trust_file).clone();
+    let (trust, receipt_key) = cluster.read_node_files();
     let dependencies = connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
-    let admin = Admin::new(dependencies, trust, cluster.fixture.receipt_key.clone());
+    let admin = Admin::new(dependencies, trust, receipt_key);
     (admin, process.exited.drop_guard())
 }
 

@@ -1,6 +1,7 @@
 //! A deployment in memory: aggregators, a ledger, stores and replicas on one network.
 
 mod http;
+mod keys;
 mod ledger_reader;
 mod links;
 mod process;

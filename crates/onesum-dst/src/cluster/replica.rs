@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use onesum_enclave::message::{Call, CallKind, Reply, Request};
+use onesum_enclave::message::{Call, CallKind, Refusal, Reply, Request};
 use onesum_log::{self as log, Command};
-use onesum_protocol::{Digest, Document, Round, RoundPublicKey};
+use onesum_protocol::{Digest, Document, Round, RoundNumber, RoundPublicKey};
 use onesum_quorum::testing::{DiskSnapshot, ReplicaFault, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ pub struct ReplicaHost {
 struct HostState {
     original: Arc<TestReplica>,
     clone: Option<(Arc<TestReplica>, Routing)>,
+    destroyed: Option<Arc<TestReplica>>,
     /// While a store is in flight: its instance, and the disk and the permit before it.
     unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot, Option<Digest>)>,
     /// Every call that has changed the disk.
@@ -44,6 +45,10 @@ enum Routing {
     RandomHalf,
     /// Those of the even aggregators, so that the others keep using a superseded process.
     EvenAggregators,
+    /// Those of the operator, who alone has the address of a replica that is to enter the roster.
+    Operator,
+    /// Those of the aggregators from this index on, which still have the address of a replaced replica.
+    AggregatorsFrom(usize),
 }
 
 impl ReplicaHost {
@@ -51,6 +56,7 @@ impl ReplicaHost {
         let state = HostState {
             original,
             clone: None,
+            destroyed: None,
             unsynced_store: None,
             earlier_calls: Vec::new(),
         };
@@ -71,7 +77,8 @@ impl ReplicaHost {
         let (task_id, round) = (round.task().id(), round.number());
         let reply =
             (self.get_original()).handle_request(&Request::DescribeRound { task_id, round });
-        matches!(reply, Reply::Descriptor { round_key: Some(key), .. } if key.statement.public_key == round_key.to_bytes())
+        !self.is_destroyed(&self.get_original())
+            && matches!(reply, Reply::Descriptor { round_key: Some(key), .. } if key.statement.public_key == round_key.to_bytes())
     }
 
     pub fn choose_earlier_call(&self) -> Option<Bytes> {
@@ -126,6 +133,28 @@ impl ReplicaHost {
             false => Routing::EvenAggregators,
         };
         state.clone = Some((clone, routing));
+    }
+
+    /// Fails every later call to the original instance.
+    pub fn destroy_original(&self) {
+        let mut state = self.state.lock();
+        state.destroyed = Some(state.original.clone());
+    }
+
+    /// Starts `successor`, which has other keys, at an address that only the operator has.
+    pub fn add_successor(&self, successor: Arc<TestReplica>) {
+        self.state.lock().clone = Some((successor, Routing::Operator));
+    }
+
+    /// Gives the successor's address to the first `aggregator_count` aggregators.
+    pub fn route_to_successor(&self, aggregator_count: usize) {
+        let state = &mut *self.state.lock();
+        let (other, routing) = state.clone.as_mut().expect("the replica has a successor");
+        if let Routing::Operator =
+            std::mem::replace(routing, Routing::AggregatorsFrom(aggregator_count))
+        {
+            std::mem::swap(&mut state.original, other);
+        }
     }
 
     /// Removes either the clone or the original, and restarts the other.
@@ -185,6 +214,9 @@ impl ReplicaHost {
             return Err(ConnectionError);
         }
         let instance = self.select_instance(source);
+        if self.is_destroyed(&instance) {
+            return Err(ConnectionError);
+        }
         let lie = (ReplicaFault::ALL.into_iter())
             .find(|&lie| network.has_fault(host, HostFault::Lie(lie)));
         let (disk, permit) = (instance.take_snapshot(), instance.get_permit());
@@ -209,14 +241,28 @@ impl ReplicaHost {
             Reply::Batch(_) if lie.is_some() => trace::add_count("batches at a lying replica", 1),
             _ => {}
         }
+        if let Some(round) = find_unusable_envelope(&request, &reply).filter(|_| lie.is_none()) {
+            let lost_rounds = cluster
+                .rollbacks
+                .record_unusable_envelope(round, self.index);
+            (lost_rounds.into_iter()).for_each(|round| cluster.record_lost_round(round));
+        }
         self.record_exchange(cluster, source, request, reply, is_job);
         Ok(reply_frame.into())
+    }
+
+    fn is_destroyed(&self, instance: &Arc<TestReplica>) -> bool {
+        (self.state.lock().destroyed.iter()).any(|destroyed| Arc::ptr_eq(destroyed, instance))
     }
 
     fn select_instance(&self, source: Host) -> Arc<TestReplica> {
         let state = self.state.lock();
         let clone = (state.clone.as_ref()).filter(|(_, routing)| match (routing, source) {
             (Routing::EvenAggregators, Host::Aggregator(index)) => index % 2 == 0,
+            (Routing::Operator, _) => source == Host::Operator,
+            (Routing::AggregatorsFrom(first_index), _) => {
+                matches!(source, Host::Aggregator(index) if index >= *first_index)
+            }
             _ => rand::random(),
         });
         clone.map_or(&state.original, |(clone, _)| clone).clone()
@@ -255,5 +301,18 @@ impl ReplicaHost {
                 reply,
             })));
         }
+    }
+}
+
+/// Returns the round in which `reply` shows that the replica cannot open a member's envelope.
+fn find_unusable_envelope(request: &Request, reply: &Reply) -> Option<RoundNumber> {
+    match (request, reply) {
+        (Request::AppendEntries { round, .. }, Reply::Refused(Refusal::NeedSeeds(_))) => {
+            Some(*round)
+        }
+        (Request::ForwardSeeds { round, .. }, Reply::Envelopes(envelopes)) => {
+            envelopes.contains(&None).then_some(*round)
+        }
+        _ => None,
     }
 }

@@ -1,5 +1,6 @@
 //! The rollbacks of storage so far, and what they excuse.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,9 +15,35 @@ pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
     has_forked_ledger: AtomicBool,
-    /// The rounds of which fewer than two replicas may hold a member's seeds.
-    lost_seed_rounds: Mutex<Vec<RangeInclusive<RoundNumber>>>,
+    seeds: Mutex<SeedLosses>,
     recorded: Notify,
+}
+
+/// A repair needs two replicas that hold a member's seeds.
+#[derive(Default)]
+struct SeedLosses {
+    /// Each round, with a replica that lost its state before a repair. Every other replica has survived.
+    lost_replicas: BTreeSet<(RoundNumber, usize)>,
+    /// Each round, with a replica that could not open the envelope of some member.
+    unusable_envelopes: BTreeSet<(RoundNumber, usize)>,
+    /// The rounds of which fewer than two replicas may hold a member's seeds.
+    lost_rounds: BTreeSet<RoundNumber>,
+    replica_count: usize,
+}
+
+impl SeedLosses {
+    /// Returns `round` if this is the first call that finds it lost.
+    fn find_new_loss(&mut self, round: RoundNumber) -> Option<RoundNumber> {
+        let is_holder = |&index: &usize| {
+            !self.lost_replicas.contains(&(round, index))
+                && !self.unusable_envelopes.contains(&(round, index))
+        };
+        let has_loss = (self.lost_replicas.iter()).any(|&(lost_round, _)| lost_round == round);
+        (has_loss
+            && (0..self.replica_count).filter(is_holder).count() < 2
+            && self.lost_rounds.insert(round))
+        .then_some(round)
+    }
 }
 
 pub struct Rollback {
@@ -35,8 +62,29 @@ impl Rollbacks {
         self.recorded.notified().await;
     }
 
-    pub fn record_lost_seeds(&self, rounds: RangeInclusive<RoundNumber>) {
-        self.lost_seed_rounds.lock().push(rounds);
+    /// Records that `indexes`, of `replica_count` replicas, have lost their seeds of `round` before any
+    /// repair. Returns the round if that newly excuses its abort.
+    pub fn record_lost_seeds(
+        &self,
+        round: RoundNumber,
+        indexes: &[usize],
+        replica_count: usize,
+    ) -> Option<RoundNumber> {
+        let mut seeds = self.seeds.lock();
+        seeds.replica_count = replica_count;
+        (seeds.lost_replicas).extend(indexes.iter().map(|&index| (round, index)));
+        seeds.find_new_loss(round)
+    }
+
+    /// Like [`Self::record_lost_seeds`], for a replica that cannot open some member's envelope.
+    pub fn record_unusable_envelope(
+        &self,
+        round: RoundNumber,
+        index: usize,
+    ) -> Option<RoundNumber> {
+        let mut seeds = self.seeds.lock();
+        seeds.unusable_envelopes.insert((round, index));
+        seeds.find_new_loss(round)
     }
 
     pub fn record_fork(&self) {
@@ -73,7 +121,7 @@ impl Rollbacks {
         let scopes = self.list_scopes(round);
         // The second of these restores can bring back a ledger from before the first.
         scopes.contains(&AllStores)
-            || (self.lost_seed_rounds.lock().iter()).any(|rounds| rounds.contains(&round))
+            || self.seeds.lock().lost_rounds.contains(&round)
             || scopes
                 .windows(2)
                 .any(|pair| pair == [LedgerAndStores, Ledger])

@@ -9,12 +9,13 @@ use onesum_admin::{Admin, PlannedStore, StoragePlan};
 use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, RoundControl};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    DeviceId, Hashable, OWNER_THRESHOLD, RoundNumber, SigningKey, Trust, get_round_range,
+    DeviceId, Hashable, OWNER_THRESHOLD, ReplicaSet, RoundNumber, SigningKey, Trust,
+    get_round_range,
 };
 use onesum_quorum::testing::TestReplicas;
 use onesum_quorum::{LinkRequest, Quorum};
 use onesum_sim::EventLog;
-use onesum_sim::history::Clock;
+use onesum_sim::history::{Clock, Event, StorageLoss};
 use onesum_state::Dependencies;
 use onesum_state::ledger::LedgerTrust;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
@@ -24,6 +25,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use url::Url;
 
+use super::keys::{Keyring, NewReplica};
 use super::ledger_reader::LedgerReader;
 use super::process::Listener;
 use super::replica::ReplicaHost;
@@ -44,8 +46,15 @@ pub struct Cluster {
     pub(super) ledger_trust: Mutex<LedgerTrust>,
     genesis: LinkRequest,
     first_round: Mutex<RoundNumber>,
-    /// Every long-term private key.
+    /// Every long-term private key of the first roster.
     pub fixture: Fixture,
+    pub keyring: Keyring,
+    /// The receipt key that an aggregator or a command gets at its start.
+    pub receipt_key: Mutex<SigningKey>,
+    /// The receipt key of the next rotation. The trust file lacks it.
+    pub staged_receipt_key: SigningKey,
+    /// The last two of `replicas`, if a script may add them to a roster of four.
+    pub spare_replicas: Vec<NewReplica>,
     /// The receipt key before the last rotation.
     pub(super) old_receipt_key: SigningKey,
     /// An aggregator that starts with the key and the trust file from before that rotation.
@@ -91,7 +100,17 @@ impl Cluster {
             parameters.norm_bound = plan.norm_bound;
         });
         let genesis = enclave.sign_genesis();
-        let TestReplicas { fixture, replicas } = enclave;
+        let TestReplicas {
+            fixture,
+            mut replicas,
+        } = enclave;
+        let keyring = Keyring::new(&fixture);
+        let spare_replicas = Vec::from_iter(
+            (replicas.len()..ReplicaSet::FourOfSix.replica_count().into())
+                .filter(|_| plan.has_roster_scripts)
+                .map(|index| keyring.start_replica(&replicas[0], index)),
+        );
+        replicas.extend(spare_replicas.iter().map(|spare| spare.instance.clone()));
         let old_receipt_key = SigningKey::from_seed(&[1; 32]);
         let trust = Trust {
             receipt_keys: vec![
@@ -112,7 +131,11 @@ impl Cluster {
             latest_trust: Mutex::new(Arc::new(trust)),
             genesis,
             first_round: Mutex::new(RoundNumber::FIRST),
+            receipt_key: fixture.receipt_key.clone().into(),
+            staged_receipt_key: SigningKey::from_seed(&[2; 32]),
             fixture,
+            keyring,
+            spare_replicas,
             old_receipt_key,
             outdated_host: Mutex::default(),
             urls: (0..plan.aggregator_count).map(build_url).collect(),
@@ -182,8 +205,9 @@ impl Cluster {
         let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
         let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
         let records = onesum_admin::OwnerRecords::default();
+        let owner_keys = self.list_owner_keys();
         let signing = admin.sign_recovery(
-            self.list_owner_keys(),
+            owner_keys.each_ref(),
             &records,
             &inspection,
             &absent_indexes,
@@ -200,8 +224,43 @@ impl Cluster {
         self.observe_open_round(&self.get_ledger()).await;
     }
 
-    pub fn list_owner_keys(&self) -> [&SigningKey; OWNER_THRESHOLD] {
-        std::array::from_fn(|index| &self.fixture.owner_keys[index])
+    /// Returns two owner keys of the latest known roster.
+    pub fn list_owner_keys(&self) -> [SigningKey; OWNER_THRESHOLD] {
+        let trust = self.get_trust();
+        let keys = (trust.task.roster()).map_or(&trust.owner_keys[..], |roster| {
+            &roster.authorities.owner_keys
+        });
+        std::array::from_fn(|index| self.keyring.find_key(keys[index]))
+    }
+
+    /// Returns the trust file and the receipt key with which a node or a command starts now.
+    pub(super) fn read_node_files(&self) -> (Trust, SigningKey) {
+        let (mut trust, key) = ((*self.trust_file).clone(), self.receipt_key.lock().clone());
+        if !trust.receipt_keys.contains(&key.public_key()) {
+            trust.receipt_keys.push(key.public_key());
+        }
+        (trust, key)
+    }
+
+    /// Returns a trust under which each receipt of the latest epoch verifies, also after a later rotation.
+    pub fn get_recording_trust(&self) -> Arc<Trust> {
+        let trust = self.get_trust();
+        if !self.plan.has_roster_scripts {
+            return trust;
+        }
+        let trust = trust.with_epochs(&trust.task.to_chain().with_policy(None));
+        let mut trust = trust.expect("the chain has been verified");
+        trust
+            .receipt_keys
+            .push(self.staged_receipt_key.public_key());
+        trust.into()
+    }
+
+    /// Permits a `storage_lost` abort of `round`.
+    pub fn record_lost_round(&self, round: RoundNumber) {
+        trace::record_event(format_args!("round {round} has lost data"));
+        self.timeline.lock().permit_early_close(round);
+        (self.history).record(Event::StorageLoss(StorageLoss::Members(round)));
     }
 
     /// Runs `onesum permit` on every replica's host.

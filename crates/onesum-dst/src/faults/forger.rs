@@ -64,12 +64,9 @@ struct Forger {
 
 impl Forger {
     fn new(cluster: &Cluster, certified: CertifiedState, hostile_index: usize) -> Self {
-        let mut trust = verify_links(cluster, &certified.links);
-        trust
-            .measurements
-            .clone_from(&certified.state.roster.measurements);
+        let fixture = (cluster.fixture).with_trust(verify_links(cluster, &certified.links));
         Self {
-            fixture: cluster.fixture.with_trust(trust),
+            fixture: (cluster.keyring).derive_fixture(&fixture, &certified.state.roster),
             certified,
             hostile_index,
         }
@@ -83,7 +80,7 @@ impl Forger {
         (state.link_digest, state.recovery_count) = (link_digest, link.proposal.recovery_count);
         (state.roster, state.log_index) = (link.proposal.roster.clone(), state.log_index + 100);
         // The state has every vote, so only its link is false.
-        let quorum_size = cluster.plan.replica_set.quorum_size();
+        let quorum_size = self.fixture.trust.task.replica_set().quorum_size();
         forged.votes =
             onesum_protocol::testing::sign_votes(&*state, &self.fixture.voting_keys[..quorum_size]);
         forged.links = links;
@@ -211,7 +208,13 @@ impl Forger {
         let mut links = self.certified.links.clone();
         let mut link = links.pop().expect("a state has a link").link;
         link.log_index += 1;
-        links.push(self.fixture.sign_link(link));
+        let signers = &links
+            .last()
+            .map_or(&link, |signed| &signed.link)
+            .proposal
+            .roster;
+        let fixture = cluster.keyring.derive_fixture(&self.fixture, signers);
+        links.push(fixture.sign_link(link));
         verify_links(cluster, &links);
         links
     }

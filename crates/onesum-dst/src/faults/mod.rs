@@ -5,6 +5,7 @@ mod replicas;
 mod revert;
 mod revocation;
 mod rival;
+mod rosters;
 mod script;
 mod storage;
 mod total_loss;

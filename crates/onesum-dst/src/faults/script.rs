@@ -23,7 +23,9 @@ use crate::operator::{
     Backup, format_store, is_disk_reported, repair_stores, repeat_command,
     repeat_command_with_kill, run_command,
 };
-use crate::plan::{Action, Restore, STORE_HOST_COUNT, Script, StorageScope, WrongDisk, ZONE_COUNT};
+use crate::plan::{
+    Action, ReplicaDisk, Restore, STORE_HOST_COUNT, Script, StorageScope, WrongDisk, ZONE_COUNT,
+};
 use crate::trace;
 
 /// The longest wait for the receipt after which a zone is lost. All phones may have finished.
@@ -119,6 +121,12 @@ impl ScriptRunner<'_> {
             Action::LoseZone { selector, downtime } => {
                 self.lose_zone(&map, selector, downtime).await;
             }
+            Action::ReplaceReplica { selector, is_lost } => {
+                return self.injector.replace_replica(selector, is_lost).await;
+            }
+            Action::AddReplicas => return self.injector.add_replicas().await,
+            Action::RotateReceiptKey => return self.injector.rotate_receipt_key().await,
+            Action::RotateOwnerKeys => return self.injector.rotate_owner_keys().await,
             Action::WriteBackup => return self.backup.update(cluster).await,
             Action::RestoreBackup => {
                 if !self.backup.exists() {
@@ -297,17 +305,19 @@ impl ScriptRunner<'_> {
         }
         let list_indexes = |count| (zone_index..count).step_by(ZONE_COUNT);
         list_indexes(STORE_HOST_COUNT).for_each(|host| cluster.stores[host].clear());
+        // After a growth, the rounds that have four seeds can still spare only one replica.
+        let spare_count = cluster.plan.replica_set.spare_count();
+        let replica_indexes =
+            Vec::from_iter(list_indexes(cluster.plan.count_replicas()).take(spare_count));
+        (self.injector).wipe_replicas(&replica_indexes, ReplicaDisk::NewHost);
         let hosts = (list_indexes(STORE_HOST_COUNT).map(Host::Store))
             .chain(list_indexes(cluster.plan.aggregator_count).map(Host::Aggregator))
-            .chain(
-                list_indexes(cluster.replicas.len())
-                    .take(cluster.plan.replica_set.spare_count())
-                    .map(Host::Replica),
-            );
+            .chain(replica_indexes.iter().copied().map(Host::Replica));
         self.injector.crash_hosts(hosts.collect(), downtime).await;
         let stores = map.stores.iter();
         let lost_stores = stores.filter(|(_, store)| store.zone == build_zone(zone_index));
         (self.format_stores(&Vec::from_iter(lost_stores.map(|(&id, _)| id)))).await;
+        self.injector.wait_for_repair(&replica_indexes).await;
     }
 
     async fn lose_storage(&self, scope: StorageScope, snapshot: Option<StorageSnapshot>) {

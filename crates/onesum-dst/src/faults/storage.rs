@@ -14,7 +14,6 @@ use super::FaultInjector;
 use crate::cluster::{Cluster, Rollback};
 use crate::network::{Host, HostFault, Rule};
 use crate::plan::{Restore, STORE_HOST_COUNT, SiteLoss, StorageScope, list_store_hosts};
-use crate::trace;
 
 /// The shortest stop that a process notices.
 pub(super) const MIN_DOWNTIME: Duration = Duration::from_millis(1);
@@ -89,19 +88,22 @@ impl FaultInjector<'_> {
                 self.wait_for_catch_up(indexes).await;
             }
         }
-        // A quorum holds each member's seeds, and a repair needs two of them and the storage.
-        if loss.lost_replica_sets.concat().len() + 2 > self.cluster.plan.replica_set.quorum_size() {
-            let rounds = self.list_affected_rounds(Some(&snapshot));
-            self.record_lost_rounds(list_rounds(&rounds));
-            self.cluster.rollbacks.record_lost_seeds(rounds);
-        }
+        let (cluster, lost_indexes) = (self.cluster, loss.lost_replica_sets.concat());
+        let record_loss = |round| {
+            (cluster.rollbacks).record_lost_seeds(
+                round,
+                &lost_indexes,
+                cluster.plan.count_replicas(),
+            )
+        };
+        let rounds = self.list_affected_rounds(Some(&snapshot));
+        self.record_lost_rounds(list_rounds(&rounds).filter_map(record_loss));
         let partition = self.start_rule(loss.second_partition.clone());
         self.restore_storage(loss.restore, Some(snapshot), Duration::ZERO)
             .await;
         drop(outage);
         sleep(second_partition_duration).await;
         drop(partition);
-        let lost_indexes = loss.lost_replica_sets.concat();
         self.wait_for_catch_up(&lost_indexes).await;
     }
 
@@ -181,11 +183,7 @@ impl FaultInjector<'_> {
 
     /// Permits a `storage_lost` abort of each of `rounds`.
     fn record_lost_rounds(&self, rounds: impl IntoIterator<Item = RoundNumber>) {
-        for round in rounds {
-            trace::record_event(format_args!("round {round} has lost data"));
-            self.cluster.timeline.lock().permit_early_close(round);
-            (self.cluster.history).record(Event::StorageLoss(StorageLoss::Members(round)));
-        }
+        (rounds.into_iter()).for_each(|round| self.cluster.record_lost_round(round));
     }
 
     /// Lists the rounds of which `restored` lacks a member of `current`, or the close, which a final

@@ -84,15 +84,42 @@ pub async fn change_roster(cluster: &Arc<Cluster>) {
         roster.measurements.push(NEW_MEASUREMENT);
     };
     repeat_command_with_kill(cluster, "upgrade-enclave", async |admin| {
-        let ledger = admin.verify_ledger().await?;
-        let signing = ledger.sign_roster_change(cluster.list_owner_keys(), add_measurement);
-        if let Some(request) = signing.await? {
-            cluster.permit_link(&request);
-            ledger.begin_roster_change(&request).await?;
+        begin_roster_change(cluster, admin, add_measurement).await
+    })
+    .await;
+}
+
+/// Returns once the ledger's roster is one that `edit` does not change.
+pub async fn complete_roster_change(
+    cluster: &Arc<Cluster>,
+    name: &str,
+    edit: impl Fn(&mut Roster),
+) {
+    repeat_command_with_kill(cluster, name, async |admin| {
+        // Another command can replace the pending link.
+        while begin_roster_change(cluster, admin, &edit).await? {
+            admin.complete_link().await?;
         }
         Ok(())
     })
     .await;
+}
+
+/// Returns whether `edit` changes the roster.
+async fn begin_roster_change(
+    cluster: &Cluster,
+    admin: &Admin,
+    edit: impl FnOnce(&mut Roster),
+) -> Result<bool, AdminError> {
+    let (ledger, owner_keys) = (admin.verify_ledger().await?, cluster.list_owner_keys());
+    let Some(request) = ledger
+        .sign_roster_change(owner_keys.each_ref(), edit)
+        .await?
+    else {
+        return Ok(false);
+    };
+    cluster.permit_link(&request);
+    ledger.begin_roster_change(&request).await.map(|()| true)
 }
 
 /// Closes `round` before its deadline if it is open.

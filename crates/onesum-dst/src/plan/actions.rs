@@ -1,4 +1,4 @@
-//! Draws what an operator does to the storage of a running deployment.
+//! Draws what an operator does to the storage, the replicas and the keys of a running deployment.
 
 use std::time::Duration;
 
@@ -51,8 +51,8 @@ pub enum Action {
         disk: WrongDisk,
         duration: Duration,
     },
-    /// Destroys a zone's stores directly after a receipt. Its aggregators and a replica are down
-    /// for `downtime`, after which the operator formats new disks.
+    /// Destroys a zone's stores directly after a receipt. Its replicas lose their disks too, unless
+    /// a quorum cannot spare them. They and its aggregators are down for `downtime`, after which the operator formats new disks.
     LoseZone {
         selector: usize,
         downtime: Duration,
@@ -66,6 +66,17 @@ pub enum Action {
     },
     /// Writes a backup, wipes the ledger and every store, and restores the backup.
     LoseStorage,
+    /// Gives an index to a replica with new keys. Each aggregator learns its address at another time.
+    ReplaceReplica {
+        selector: usize,
+        /// Whether the old replica's disk is destroyed first. Otherwise it keeps running.
+        is_lost: bool,
+    },
+    /// Grows a roster of four to six.
+    AddReplicas,
+    /// Stages a key, restarts each aggregator with it, and retires the others.
+    RotateReceiptKey,
+    RotateOwnerKeys,
 }
 
 /// A disk that a store must not use.
@@ -90,6 +101,27 @@ impl Planner {
 
     pub(super) fn draw_zone_loss(&mut self) -> Fault {
         let actions = vec![self.draw_zone_action()];
+        self.schedule_script(actions)
+    }
+
+    pub(super) fn draw_roster_changes(&mut self) -> Fault {
+        let actions = self.draw_list(1..MAX_ACTION_COUNT, |planner| {
+            let replacement = Action::ReplaceReplica {
+                selector: planner.rng.random::<u16>().into(),
+                is_lost: planner.rng.random(),
+            };
+            let actions = [
+                (replacement, 4),
+                (
+                    Action::AddReplicas,
+                    3 * u32::from(planner.group.count_replicas() == 4),
+                ),
+                (Action::RotateReceiptKey, 2),
+                (Action::RotateOwnerKeys, 2),
+                (planner.draw_zone_action(), 2),
+            ];
+            choose_weighted(&mut planner.rng, &actions)
+        });
         self.schedule_script(actions)
     }
 
@@ -178,7 +210,7 @@ mod tests {
 
     #[test]
     fn the_seeds_of_ci_have_every_action() {
-        let faults = (0..1_600)
+        let faults = (0..1_700)
             .flat_map(|seed| SeedPlan::draw(GroupPlan::draw(get_group_index(seed)), seed).faults);
         let mut names = BTreeSet::new();
         for fault in faults {

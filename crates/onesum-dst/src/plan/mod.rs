@@ -34,6 +34,9 @@ pub const STORE_HOST_COUNT: usize = (2 + actions::MAX_ACTION_COUNT) * ZONE_COUNT
 /// The groups from this one on also have operators' scripts, and six stores. Drawing those for the earlier
 /// groups would change the plans of the seeds that find the mutations.
 const FIRST_OPERATOR_GROUP: u64 = 24;
+/// From this group on, the first two of each [`ROSTER_GROUP_INTERVAL`] have only [`Profile::RosterChanges`].
+const FIRST_ROSTER_GROUP: u64 = 32;
+const ROSTER_GROUP_INTERVAL: u64 = 16;
 const GROUP_SIZE: u64 = 50;
 /// One in this many groups has six replicas.
 const SIX_REPLICA_INTERVAL: u64 = 4;
@@ -69,6 +72,7 @@ pub struct GroupPlan {
     /// The stores of the first map, which are on the first hosts. The first three are the archive.
     pub store_count: usize,
     pub has_operator_scripts: bool,
+    pub has_roster_scripts: bool,
 }
 
 /// What follows the prefix.
@@ -123,6 +127,8 @@ pub enum Profile {
     ZoneLoss,
     /// The ledger is lost after changes of the stores, alone or with every store.
     LostChanges,
+    /// The owners replace and add replicas, and rotate their keys and the receipt key. No round may abort.
+    RosterChanges,
 }
 
 /// When something happens.
@@ -177,6 +183,8 @@ impl GroupPlan {
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
             store_count: ZONE_COUNT * (1 + usize::from(has_operator_scripts && rng.random())),
             has_operator_scripts,
+            has_roster_scripts: group_index >= FIRST_ROSTER_GROUP
+                && group_index % ROSTER_GROUP_INTERVAL < 2,
             replica_set: match group_index % SIX_REPLICA_INTERVAL {
                 1 => ReplicaSet::FourOfSix,
                 _ => ReplicaSet::ThreeOfFour,
@@ -203,6 +211,7 @@ impl GroupPlan {
             norm_bound: None,
             store_count: ZONE_COUNT,
             has_operator_scripts: false,
+            has_roster_scripts: false,
             replica_set: ReplicaSet::ThreeOfFour,
         }
     }
@@ -280,7 +289,10 @@ impl SeedPlan {
             (Profile::ZoneLoss, 6 * script_weight),
             (Profile::LostChanges, 8 * script_weight),
         ];
-        let profile = choose_weighted(&mut rng, &profiles);
+        let profile = match group.has_roster_scripts {
+            true => Profile::RosterChanges,
+            false => choose_weighted(&mut rng, &profiles),
+        };
         let hostile_index =
             derive_rng(seed, "hostile replica", &[]).random_range(0..group.count_replicas());
         let mut planner = Planner {

@@ -27,6 +27,7 @@ impl Planner {
             Profile::ForkedLedger => (0..4, self.draw_forked_ledger()),
             Profile::StorageLoss => (0..5, self.draw_list(1..3, Self::draw_storage_rollback)),
             Profile::StoreChanges => (0..4, vec![self.draw_store_changes()]),
+            Profile::RosterChanges => (0..4, vec![self.draw_roster_changes()]),
             Profile::ZoneLoss => (0..3, vec![self.draw_zone_loss()]),
             Profile::LostChanges => (0..3, vec![self.draw_lost_changes()]),
             Profile::LostAssignment => return vec![self.draw_assignment_rollback()],

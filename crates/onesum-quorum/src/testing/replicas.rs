@@ -111,6 +111,23 @@ impl TestReplica {
         })
     }
 
+    /// Starts an empty replica of the same deployment with other keys, for a roster change.
+    pub fn start_new_replica(
+        &self,
+        replica_index: u8,
+        root_secret: onesum_enclave::Secret,
+        platform_key: onesum_protocol::SigningKey,
+    ) -> Arc<Self> {
+        Self::start(MemoryPlatform {
+            trust: self.platform.trust.clone(),
+            replica_index,
+            root_secret,
+            platform_key,
+            disk: Arc::default(),
+            secret_count: Arc::default(),
+        })
+    }
+
     /// While the replica is paused, requests through its link wait.
     pub fn set_paused(&self, is_paused: bool) {
         self.is_paused.send_replace(is_paused);

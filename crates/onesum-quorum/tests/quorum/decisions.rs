@@ -1,5 +1,6 @@
 //! Decisions that other aggregators began, split or compete for, and replicas that lie about them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -225,6 +226,59 @@ async fn equal_commands_open_no_ballot() {
         join_all((0..4).map(&run_proposer)).await;
         assert_eq!(endorsements.take_count(), 0, "seed {seed}");
     }
+}
+
+/// With every replica up, two proposers of one outcome can collect different seed shares.
+#[tokio::test(start_paused = true)]
+async fn only_different_seed_shares_open_a_ballot_among_equal_proposers() {
+    let mut uncontested_count = 0;
+    for seed in 0..20_u32 {
+        let (enclave, _, round) = start_round().await;
+        let requests = Arc::new(std::sync::Mutex::new(Vec::new()));
+        let abort = build_abort(&round, StorageLost, 0);
+        let run_proposer = async |proposer_index: u32| {
+            let links = (0..).zip(enclave.to_links()).map(|(index, link)| {
+                let requests = Arc::clone(&requests);
+                let link = build_link(link, move |request, _| {
+                    requests.lock().unwrap().push(request.clone())
+                });
+                jitter_link(link, [seed, proposer_index, index])
+            });
+            assert_eq!(
+                decide_outcome(&connect_links(&enclave, links), &abort).await,
+                abort
+            );
+        };
+        join_all((0..4).map(&run_proposer)).await;
+
+        // By state: its proposed commands, and whether a later ballot was requested.
+        let mut states = BTreeMap::<Digest, (Vec<Command>, bool)>::new();
+        for request in requests.lock().unwrap().drain(..) {
+            match request {
+                Request::Log(log::Request::CastVote {
+                    state_digest,
+                    command,
+                    ..
+                }) => states.entry(state_digest).or_default().0.push(command),
+                Request::Log(log::Request::EndorseBallot { state_digest, .. }) => {
+                    states.entry(state_digest).or_default().1 = true
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(states.len(), 2, "seed {seed}");
+        for (mut commands, has_later_ballot) in states.into_values() {
+            commands.dedup();
+            if commands.len() == 1 {
+                assert!(!has_later_ballot, "seed {seed}");
+                uncontested_count += 1;
+                continue;
+            }
+            let is_abort = |command: &Command| matches!(command, Command::Outcome { outcome, .. } if **outcome == abort);
+            assert!(commands.iter().all(is_abort), "seed {seed}");
+        }
+    }
+    assert!(uncontested_count >= 20);
 }
 
 #[tokio::test(start_paused = true)]
