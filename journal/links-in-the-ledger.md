@@ -54,4 +54,4 @@ certified state. I first kept that state only in the ledger and in backups. Two 
 
 A recovery continued the map of its ledger. If that ledger was old and every replica was lost, no mark showed the later map, so a raised retention fell and results were deleted.
 A recovery without a mark now takes the highest version that the stores hold. That can be the map of a command that crashed before its commit, which is a change that the
-operator had asked for. A store that neither answers nor is in the deployment's directory cannot be asked.
+operator had asked for. [Every store must answer](recovery-from-old-states.md#a-store-that-does-not-answer), or be declared lost.

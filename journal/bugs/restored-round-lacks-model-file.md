@@ -1,4 +1,4 @@
-# A restored round lacks its model's file (open)
+# A restored round lacks its model's file
 
 **Found by.** A reading of the code, and then a model-run test on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The ledger and the replicas hold only the digest. The file's last copy on a server was lost with the stores.
 
-**State.** No server can return the file. Dropping the assignment would let a round get a second model. A report by `restore` needs a new record, since an assignment by `set-model` never has a file.
+**Fix.** No server can return the file, so [the trainer publishes it again](../recovery-from-old-states.md#a-models-file-after-the-loss-of-every-store). `restore` names each such model for other trainers.
 
-**Test.** `reproductions/recovery/restored-round-lacks-model-file.py`, an expected failure.
+**Test.** `test_a_restarted_trainer_publishes_the_files_that_every_store_has_lost`.

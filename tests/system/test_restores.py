@@ -5,7 +5,6 @@ import re
 import shutil
 import struct
 
-import onesum
 import pytest
 
 from deployment import (
@@ -200,13 +199,7 @@ def test_a_recovery_on_an_old_snapshot_tells_expired_results_from_lost_ones(crea
     assert deployment.fetch_final_code("rounds/4/members") == "outcome_lost"
 
 
-LOST_MODEL = pytest.mark.xfail(
-    strict=True, raises=onesum.RefusedError, reason="a backup lacks the models published after it"
-)
-
-
-@pytest.mark.parametrize("is_republished", [True, pytest.param(False, marks=LOST_MODEL)])
-def test_restore_names_a_model_that_was_lost_with_the_stores(create_deployment, is_republished):
+def test_restore_names_a_model_that_was_lost_with_the_stores(create_deployment):
     deployment = create_deployment("--models").start_service()
     header = json.dumps({"w": {"dtype": "F32", "shape": [8], "data_offsets": [0, 32]}}).encode()
     model = deployment.root / "model.safetensors"
@@ -226,9 +219,9 @@ def test_restore_names_a_model_that_was_lost_with_the_stores(create_deployment, 
     assert f"round 1 has model {digest}" in output and "onesum publish-model" in output
 
     deployment.start_service()
-    if is_republished:
-        deployment.run_client(*publication)
-        assert "has model" not in deployment.restore_ledger(deployment.backup)
+    assert not deployment.create_client().is_model_stored(1, digest)
+    deployment.run_client(*publication)
+    assert "has model" not in deployment.restore_ledger(deployment.backup)
     downloaded_model = deployment.create_client().fetch_model(1, digest, timeout=15)
     deployment.publish_round(deployment.fill_round(model=downloaded_model))
 

@@ -285,6 +285,20 @@ impl Client {
         block_on_with_timeout(py, timeout, client.wait_for_upload_time(selection))
     }
 
+    /// Whether the stores have the file that was published for a round. Otherwise, repeat `publish_model`.
+    fn is_model_stored(
+        &self,
+        py: Python<'_>,
+        round_number: i64,
+        digest: &Bound<'_, PyString>,
+    ) -> PyResult<bool> {
+        let (round, digest) = (
+            convert_round_number(round_number)?,
+            resolve_model(Some(digest.as_any()))?,
+        );
+        block_on(py, self.get_inner(py)?.is_model_stored(round, digest))
+    }
+
     /// Like `assign_model`, and first stores `model` durably for the devices to download.
     #[pyo3(signature = (round_number, model, *, target_member_count = None, duration_seconds = None, max_duration_seconds = None, timeout = None))]
     #[allow(

@@ -169,3 +169,40 @@ def test_the_trainer_passes_an_unavailable_result_only_in_a_gap(
     client.fetch_result.side_effect = onesum.UnavailableError("a store is down")
     run_trainer(client, SCHEMA, tmp_path, 1)
     assert {path.stem for path in tmp_path.glob("*.npz")} == {"model-1", "model-1000001"}
+
+
+def test_a_restarted_trainer_publishes_the_files_that_every_store_has_lost(tmp_path: Path) -> None:
+    def create_trainer(settings: str) -> onesum.Trainer:
+        return onesum.Trainer(
+            cluster.client, SCHEMA, state_directory=tmp_path, initial_model=MODEL, settings=settings
+        )
+
+    def record_round(trainer: onesum.Trainer, round_number: int) -> None:
+        """Closes the round once the trainer has given it and the next two a stored file."""
+        with ThreadPoolExecutor(1) as executor:
+            step = executor.submit(next, trainer.iterate_steps())
+            try:
+                deadline = time.monotonic() + 20
+                while list_stored_rounds() != [*range(round_number, round_number + 3)]:
+                    assert time.monotonic() < deadline, list_stored_rounds()
+                    time.sleep(POLL_SECONDS)
+            finally:
+                cluster.close_round()
+            assert step.result().round_number == round_number
+
+    def list_stored_rounds() -> list[int]:
+        digests = cluster.client.fetch_schedule().model_digests
+        return [n for n in sorted(digests) if cluster.client.is_model_stored(n, digests[n])]
+
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS, aggregator_count=1) as cluster:
+        first_trainer = create_trainer("first")
+        record_round(first_trainer, 1)
+        # The aggregator now has the file of round 2 in its memory.
+        cluster.client.fetch_model(2, first_trainer.model.digest)
+        for path in cluster.directory.glob("storage/blobs-*/results"):
+            shutil.rmtree(path)
+        assert list_stored_rounds() == []
+
+        # Its latest model is not the lost one.
+        record_round(create_trainer("second"), 2)
+        assert cluster.client.fetch_model(3, first_trainer.model.digest).settings == "first"

@@ -146,6 +146,20 @@ impl ModelFiles {
         }
     }
 
+    /// Fails unless a store that answers lists the file. A trainer then publishes it again, which is harmless.
+    pub async fn require_stored_file(
+        &self,
+        round: RoundNumber,
+        digest: ModelDigest,
+    ) -> RequestResult<()> {
+        let directory = build_model_directory(round, digest);
+        let listing = apply_storage_timeout(self.blobs.read_listing(&directory)).await?;
+        match listing.map_err(AggregatorError::from)?.names.is_empty() {
+            true => Err(describe_absence(round, digest)),
+            false => Ok(()),
+        }
+    }
+
     /// Reads a file for a download on `connection`.
     pub async fn load_file(
         &self,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use onesum_protocol::api::{
-    ASSIGNMENT_HEADER, ErrorCode, build_model_file_path, build_model_path, compute_max_model_size,
-    encode_base64,
+    ASSIGNMENT_HEADER, ErrorCode, build_model_file_path, build_model_path, build_stored_model_path,
+    compute_max_model_size, encode_base64,
 };
 use onesum_protocol::{
     Document, ModelAssignment, ModelDigest, RoundNumber, RoundPlan, Signed, SigningKey,
@@ -67,6 +67,23 @@ impl Client {
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
         (self.assign_unless_in_gap(round, model_digest, plan, None, trainer_key)).await
+    }
+
+    /// Whether the stores have the file that was published for `round`. After the loss of every store, a
+    /// round can keep its model without the file, until [`Self::publish_model`] is repeated.
+    pub async fn is_model_stored(
+        &self,
+        round: RoundNumber,
+        digest: ModelDigest,
+    ) -> Result<bool, ClientError> {
+        let parse = |status, body: &[u8]| match crate::reply::check_status(status, body) {
+            _ if status == 204 => Ok(true),
+            Err(error) if error.code() == Some(ErrorCode::ModelNotPublished) => Ok(false),
+            Err(error) => Err(error),
+            Ok(_) => Err(RequestError::UnexpectedStatus(status)),
+        };
+        let path = build_stored_model_path(round, digest);
+        self.begin_operation().await?.fetch(&path, parse).await
     }
 
     async fn assign_unless_in_gap(

@@ -110,6 +110,11 @@ pub fn build_model_file_path(round: RoundNumber, digest: ModelDigest) -> String 
     format!("/rounds/{round}/models/{digest}")
 }
 
+/// `GET` answers 204 if the stores have that file, whatever an aggregator's memory or a cache holds.
+pub fn build_stored_model_path(round: RoundNumber, digest: ModelDigest) -> String {
+    build_model_file_path(round, digest) + "/stored"
+}
+
 /// Returns the size limit of a published model: twice a `float32` for each value of an update, and
 /// 4 MiB. It is at most the size limit of a blob, 1 GiB.
 pub fn compute_max_model_size(task: &Task) -> usize {

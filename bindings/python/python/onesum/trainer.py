@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from pathlib import Path
 
 from numpy.typing import ArrayLike
 
@@ -18,6 +19,7 @@ from onesum._native import (
     TrainingStep,
     draw_outage_pause,
 )
+from onesum._published_files import PublishedFiles
 from onesum.errors import (
     ModelConflictError,
     RoundClosedError,
@@ -80,6 +82,7 @@ class Trainer:
             "duration_seconds": duration_seconds,
             "max_duration_seconds": max_duration_seconds,
         }
+        self._published_files = PublishedFiles(Path(state_directory).absolute() / "published")
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
         self._lineage.record_publication(published_dtype, clipping)
 
@@ -152,11 +155,18 @@ class Trainer:
                 f"client.fetch_schema({number}), a new state_directory, and an initial_model "
                 "that is built from this trainer's model"
             )
+        if not isinstance(client, Simulation):
+            self._published_files.restore_files(
+                client, schedule.open_round_number, schedule.model_digests
+            )
         for coming_number in range(max(number, schedule.open_round_number), number + round_count):
             if coming_number not in schedule.model_digests and self._has_own_schema(coming_number):
+                model = self.published_model
+                if not isinstance(client, Simulation):
+                    self._published_files.save_file(coming_number, model)
                 # The schedule may be out of date. The round's outcome names its model.
                 with suppress(ModelConflictError, RoundClosedError):
-                    client.publish_model(coming_number, self.published_model, **self._round_plan)
+                    client.publish_model(coming_number, model, **self._round_plan)
         if isinstance(client, Simulation):
             return self._lineage.record_simulated_round(number, *client._finish_round())
         return self._lineage.record_round(client, number, _SCHEDULE_INTERVAL_SECONDS)

@@ -32,6 +32,10 @@ pub(super) fn build_routes(models: Models, refusals: RefusalReader) -> Router {
             "/rounds/{round}/models/{digest}",
             put(put_model_file).get(get_model_file),
         )
+        .route(
+            "/rounds/{round}/models/{digest}/stored",
+            get(get_stored_model),
+        )
         .with_state(Arc::new(models))
         .route(
             "/rounds/{round}/refusals",
@@ -100,6 +104,15 @@ async fn get_model_file(
         .load_model_file(round, digest, connection.as_deref())
         .await?;
     serve_file(digest, async { Ok(bytes) }, &headers).await
+}
+
+async fn get_stored_model(
+    State(models): State<Arc<Models>>,
+    ModelPath(round, digest): ModelPath,
+) -> RequestResult<impl IntoResponse> {
+    models.readiness.check_started()?;
+    models.files.require_stored_file(round, digest).await?;
+    Ok((NO_STORE, StatusCode::NO_CONTENT))
 }
 
 async fn get_refusals(

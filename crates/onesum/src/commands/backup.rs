@@ -79,7 +79,7 @@ pub fn print_restore_report(report: &onesum_admin::RestoreReport) -> anyhow::Res
     print_line(format_args!("ledger: {}", report.ledger_id))?;
     for (round, model) in &report.missing_models {
         print_line(format_args!(
-            "round {round} has model {model}, whose file no store has; if it was published, repeat `onesum publish-model`"
+            "round {round} has model {model}, whose file no store has; onesum.Trainer publishes it again; otherwise repeat `onesum publish-model`"
         ))?;
     }
     match (&report.replaced_ledger_id, &report.replica_error) {
