@@ -269,3 +269,95 @@ async fn port_in_use_is_reported_with_its_address() {
             .starts_with(&format!("cannot listen on {}", server.address))
     );
 }
+
+/// Returns the certificate `der` with the ECDSA signature `(r, n - s)` in place of `(r, s)`.
+fn negate_signature(der: &[u8]) -> Vec<u8> {
+    const ORDER: [u128; 2] = [
+        0xffffffff_00000000_ffffffff_ffffffff,
+        0xbce6faad_a7179e84_f3b9cac2_fc632551,
+    ];
+    // The certificate and its signed part have two length bytes, and the algorithm has 12 bytes in all.
+    let signature_offset = 8 + usize::from(u16::from_be_bytes([der[6], der[7]])) + 12;
+    let integers = &der[signature_offset + 5..];
+    let (r, s) = integers.split_at(2 + usize::from(integers[1]));
+    let padded = [&[0; 32], &s[2..]].concat();
+    let read_half = |end: usize| u128::from_be_bytes(padded[end - 16..end].try_into().unwrap());
+    let (low, has_borrow) = ORDER[1].overflowing_sub(read_half(padded.len()));
+    let high = ORDER[0] - read_half(padded.len() - 16) - u128::from(has_borrow);
+    let mut negated = [&[0][..], &high.to_be_bytes(), &low.to_be_bytes()].concat();
+    while negated[0] == 0 && negated[1] < 0x80 {
+        negated.remove(0);
+    }
+    let encode_field = |tag: u8, contents: &[u8]| [&[tag, contents.len() as u8], contents].concat();
+    let signature = encode_field(0x30, &[r, &encode_field(2, &negated)].concat());
+    let body = [
+        &der[4..signature_offset],
+        &encode_field(3, &[&[0], &signature[..]].concat()),
+    ]
+    .concat();
+    [&der[..2], &(body.len() as u16).to_be_bytes(), &body].concat()
+}
+
+#[tokio::test]
+async fn a_revoked_certificate_is_refused_with_either_of_its_signatures() {
+    use tokio_rustls::rustls::pki_types::pem::PemObject;
+    use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+    use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+    let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+    fs::write(
+        directory.path().join("authority.pem"),
+        authority.certificate_pem(),
+    )
+    .unwrap();
+    let identity = write_identity(
+        directory.path(),
+        "server",
+        &authority,
+        CertificateUsage::Server,
+    );
+    let tls = ServerTls {
+        certificate: identity.certificate,
+        private_key: identity.private_key,
+        client_authority: Some(identity.authority),
+    };
+    let server = Server::bind(&ServerConfig::new(([127, 0, 0, 1], 0).into(), Some(tls)))
+        .await
+        .unwrap();
+    let (url, revoked) = (
+        format!("https://{}/", server.local_address()),
+        server.get_revoked_certificates(),
+    );
+    tokio::spawn(server.serve(Router::new(), CancellationToken::new()));
+
+    let client = write_identity(
+        directory.path(),
+        "client",
+        &authority,
+        CertificateUsage::Client,
+    );
+    let (mut config, original) = (
+        client.load().unwrap(),
+        CertificateDer::from_pem_file(&client.certificate).unwrap(),
+    );
+    let key = PrivateKeyDer::from_pem_file(&client.private_key).unwrap();
+    let altered = CertifiedKey::from_der(
+        vec![negate_signature(&original).into()],
+        key,
+        config.crypto_provider(),
+    )
+    .unwrap();
+    assert_ne!(altered.cert[0], original);
+    config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(altered));
+    let altered_client = reqwest::Client::builder()
+        .tls_backend_preconfigured(config)
+        .no_proxy()
+        .build()
+        .unwrap();
+    assert!(altered_client.get(&url).send().await.is_ok());
+
+    let pem = fs::read_to_string(&client.certificate).unwrap();
+    revoked.add_serial_numbers([onesum_transport::pki::parse_serial_number(&pem).unwrap()]);
+    assert!(fetch_text(Some(&client), &url).await.is_err());
+    assert!(altered_client.get(&url).send().await.is_err());
+}

@@ -58,11 +58,14 @@ pub fn run_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode> {
             true => deployment.retire_tls_authority(options).await,
         })?;
     if arguments.retire {
-        print_policy_report("the old authority is revoked", &report)?;
+        print_policy_report(
+            "the old authority is revoked, with every join token from before the rotation",
+            &report,
+        )?;
         return Ok(ExitCode::SUCCESS);
     }
     print_policy_report("nodes and devices accept both authorities", &report)?;
-    let next_step = "where no node needs a restart. Give each load balancer a new certificate from `onesum issue-certificate` and the new authority/tls-authority.pem. Then run this command with --retire";
+    let next_step = "where no node needs a restart. Give each load balancer a new certificate from `onesum issue-certificate` and the new authority/tls-authority.pem. Give joined aggregators a new token, since --retire ends those with an earlier one. Then run this command with --retire";
     report_step(&report.written_paths, next_step)
 }
 
