@@ -15,6 +15,6 @@ onesum_fuzz::define_target!([SEED.clone()], check_input);
 
 fn check_input(input: &[u8]) {
     let is_valid = decode_canonical::<Signed<ModelAssignment>>(input)
-        .is_some_and(|signed| signed.verify_assignment(&FIXTURES[1].trust).is_ok());
+        .is_some_and(|signed| signed.verify_assignment(&FIXTURES[3].trust).is_ok());
     assert_eq!(is_valid, input == *SEED);
 }

@@ -1,8 +1,8 @@
 """Verifiable secure aggregation: submit masked updates, and fetch and verify their exact sum."""
 
 from onesum._native import (
-    AdaptiveClipping,
     MIN_MEMBER_COUNT,
+    AdaptiveClipping,
     CheckIn,
     CheckReport,
     Client,
@@ -69,8 +69,8 @@ from onesum.simulation import Simulation
 from onesum.trainer import Trainer
 
 __all__ = [
-    "AdaptiveClipping",
     "MIN_MEMBER_COUNT",
+    "AdaptiveClipping",
     "CheckIn",
     "CheckReport",
     "Client",

@@ -12,6 +12,7 @@ from onesum.errors import AbortReason
 
 __all__ = [
     "MIN_MEMBER_COUNT",
+    "AdaptiveClipping",
     "CheckIn",
     "CheckReport",
     "Client",
