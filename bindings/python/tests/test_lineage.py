@@ -12,6 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from threading import Thread
 from typing import Any
 
 import numpy as np
@@ -295,7 +296,7 @@ def test_adaptive_clipping_finds_the_quantile_and_continues_after_a_restart(tmp_
 
 
 def test_rounds_close_at_the_trainers_target_and_their_16_bit_models_verify(tmp_path: Path) -> None:
-    with ThreadPoolExecutor(1) as executor, onesum.LocalCluster(ADAPTIVE_SCHEMA) as cluster:
+    with onesum.LocalCluster(ADAPTIVE_SCHEMA) as cluster:
         client, devices = cluster.client, cluster.enroll_devices(1_000)
         trainer = onesum.Trainer(
             client,
@@ -308,7 +309,9 @@ def test_rounds_close_at_the_trainers_target_and_their_16_bit_models_verify(tmp_
             target_member_count=1_000,
             duration_seconds=ROUND_SECONDS,
         )
-        training = executor.submit(trainer.run, 2)
+        # After a failure, the trainer would wait for the stopped cluster forever.
+        training = Thread(target=trainer.run, args=[2], daemon=True)
+        training.start()
         clip_norms = []
         for number in (1, 2):
             model = wait_for_model(client, number)
@@ -317,17 +320,18 @@ def test_rounds_close_at_the_trainers_target_and_their_16_bit_models_verify(tmp_
             clip_norms.append(model.clip_norm)
 
             def join_round(device: onesum.Device, model=model, number=number) -> None:
-                update = encode_change(model, device, 1.9 + number / 100)
+                update = encode_change(model, device, 2 if number == 1 else -2)
                 client.submit(device, update, round_number=number)
 
             with ThreadPoolExecutor(THREAD_COUNT) as pool:
                 list(pool.map(join_round, devices))
-        final_model = training.result(TIMEOUT_SECONDS)
+        training.join(TIMEOUT_SECONDS)
+        final_model = trainer.model
         mean = ADAPTIVE_SCHEMA.decode(client.fetch_result(2)).tensors["weight"]
 
     assert clip_norms == [1, pytest.approx(5 / 3, rel=0.005)]
-    np.testing.assert_allclose(mean, clip_norms[1] / 2, rtol=1e-3)
-    expected = 0.1 + sum(clip_norms) / 2
+    np.testing.assert_allclose(mean, -clip_norms[1] / 2, rtol=1e-3)
+    expected = 0.1 + (clip_norms[0] - clip_norms[1]) / 2
     np.testing.assert_allclose(final_model.load_tensors()["weight"], expected, rtol=1e-3)
     for model in (final_model, trainer.published_model):
         (tmp_path / "final.safetensors").write_bytes(model.to_bytes())
