@@ -508,6 +508,7 @@ impl From<AssignmentError> for Problem {
     Ord,
     Serialize,
     Deserialize,
+    strum::EnumMessage,
     strum::IntoStaticStr,
     strum::VariantArray,
 )]

@@ -3,6 +3,7 @@
 mod fixtures;
 mod imports;
 mod mounts;
+mod reference;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 pub use fixtures::extract_fixture;
 pub use imports::check_imports;
 pub use mounts::MountNamespace;
+pub use reference::{check_reference_page, format_table_row};
 
 /// Generous, because it only turns a hang into a failure.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);

@@ -5,6 +5,8 @@ mod heap;
 mod logging;
 mod output;
 mod progress;
+#[cfg(test)]
+mod reference;
 mod runtime;
 
 use std::process::ExitCode;

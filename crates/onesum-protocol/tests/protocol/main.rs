@@ -16,6 +16,7 @@ mod keys;
 mod layouts;
 mod legacy_epochs;
 mod policies;
+mod reference;
 mod result_cases;
 mod results;
 mod rows;

@@ -8,6 +8,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::{AbortReason, ModelDigest};
+use onesum_testing::{check_reference_page, format_table_row};
 use onesum_testing::{wait_until, wait_until_async};
 use serde_json::{Value, json};
 
@@ -15,7 +16,6 @@ use crate::browser::Browser;
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
-const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 
 /// Finds the names of onesum's metrics in `text`. A histogram's series count as the histogram.
 fn list_metric_names(text: &str) -> BTreeSet<&str> {
@@ -28,6 +28,36 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
                 .unwrap_or(name)
         })
         .collect()
+}
+
+/// Formats a table of onesum's metrics in the Prometheus text `metrics`.
+fn describe_metrics(metrics: &str) -> String {
+    let list_comments = |prefix| {
+        let comments = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix(prefix)?.split_once(' '));
+        std::collections::BTreeMap::from_iter(
+            comments.filter(|(name, _)| name.starts_with("onesum_")),
+        )
+    };
+    let types = list_comments("# TYPE ");
+    let rows = (list_comments("# HELP ").into_iter()).map(|(name, help)| {
+        let sample = metrics.lines().find_map(|line| {
+            line.strip_prefix(name)?
+                .trim_start_matches("_bucket")
+                .strip_prefix('{')
+        });
+        let label = sample
+            .and_then(|labels| labels.split_once('='))
+            .map(|(label, _)| label)
+            .filter(|&label| label != "le");
+        let kind = types[name].to_owned()
+            + &label
+                .map(|label| format!(", by `{label}`"))
+                .unwrap_or_default();
+        format_table_row(&[&format!("`{name}`"), &kind, help])
+    });
+    "| Metric | Type | Meaning |\n|---|---|---|\n".to_owned() + &String::from_iter(rows)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -76,7 +106,7 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
         .get(service.get_enrolment_url().join("/metrics").unwrap());
     metrics += &request.send().await.unwrap().text().await.unwrap();
     let served_names = list_metric_names(&metrics);
-    assert_eq!(list_metric_names(MANUAL), served_names);
+    check_reference_page("metrics.md", &describe_metrics(&metrics));
     let alert_names = list_metric_names(ALERT_RULES);
     assert!(
         !alert_names.is_empty() && alert_names.is_subset(&served_names),
