@@ -15,7 +15,7 @@ _SUM_HEADER_BYTES = 10
 _LATEST_VERSIONS = {
     b"1SOC": 3,
     b"1SRL": 2,
-    b"1SEC": 2,
+    b"1SEC": 3,
     b"1SEN": 2,
     b"1SIP": 2,
     b"1SML": 2,

@@ -102,7 +102,7 @@ def test_witness(case: Case) -> None:
             descriptor = certificate.statement
             audit.verify_certificate(task, descriptor, descriptor.digest, certificate)
 
-    assert_failing_check(case, "witness", b"1SWT\2", verify_witness)
+    assert_failing_check(case, "witness", b"1SWT\3", verify_witness)
 
 
 @pytest.mark.parametrize("case", EPOCHS["confirmations"], ids=get_name)

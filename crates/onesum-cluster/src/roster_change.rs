@@ -50,7 +50,7 @@ pub(crate) struct RosterChangeFile {
 
 impl Document for RosterChangeFile {
     const NAME: &'static str = "roster change";
-    const MAGIC: [u8; 4] = *b"1SRC";
+    const MAGIC: [u8; 4] = *b"1SRO";
 }
 
 impl RosterChangeFile {

@@ -103,7 +103,7 @@ impl Default for EpochChain {
 impl Document for EpochChain {
     const NAME: &'static str = "epoch chain";
     const MAGIC: [u8; 4] = *b"1SEC";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         decode_or_convert(bytes, Self::from_legacy_epochs)

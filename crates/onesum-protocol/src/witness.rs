@@ -27,7 +27,7 @@ pub struct Witness {
 impl Document for Witness {
     const NAME: &'static str = "witness";
     const MAGIC: [u8; 4] = *b"1SWT";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         decode_or_convert(bytes, |legacy::Witness(witness)| witness)

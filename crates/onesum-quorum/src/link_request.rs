@@ -43,6 +43,7 @@ pub enum LinkRequest {
 impl Document for LinkRequest {
     const NAME: &'static str = "link request";
     const MAGIC: [u8; 4] = *b"1LLR";
+    const VERSION: u8 = 2;
 }
 
 impl LinkRequest {

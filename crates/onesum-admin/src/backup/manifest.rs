@@ -41,7 +41,7 @@ pub struct BackupManifest {
 impl Document for BackupManifest {
     const NAME: &'static str = "backup manifest";
     const MAGIC: [u8; 4] = *b"1SBK";
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 /// Which rounds of a backup had expired when it was written.

@@ -74,7 +74,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
 }
 
 /// The header, the deployment id, the replica index and the request's tag.
@@ -326,5 +326,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
 }

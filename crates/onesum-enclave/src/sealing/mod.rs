@@ -17,7 +17,7 @@ const SEALING_KEY_CONTEXT: &str = "onesum v3 sealing key";
 const EARLIER_SEALING_KEY_CONTEXT: &str = "onesum v1 sealing key";
 
 /// The format version that is written.
-const CURRENT_VERSION: u8 = 6;
+const CURRENT_VERSION: u8 = 7;
 
 /// Seals one replica's state.
 ///

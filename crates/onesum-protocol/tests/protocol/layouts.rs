@@ -342,14 +342,14 @@ fn chain() {
         );
         assert_document(
             &EpochChain::from_links(vec![signed]),
-            b"1SEC\x02",
+            b"1SEC\x03",
             860 + kind_size,
             &layout,
         );
     }
     assert_document(
         &EpochChain::default(),
-        b"1SEC\x02",
+        b"1SEC\x03",
         10,
         "epochs 00 00000000",
     );

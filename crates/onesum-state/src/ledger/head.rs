@@ -29,7 +29,7 @@ use crate::error::{Result, StateError};
 /// the next outcomes delete.
 const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
 
-/// The version of the builds between releases 0.4.0 and 0.5.0, which has no migration.
+/// The first version of the builds between releases 0.4.0 and 0.5.0, which have no migration.
 const UNRELEASED_VERSION: u8 = 6;
 
 /// The records under `head/`, as of one ledger version.
@@ -114,7 +114,9 @@ impl Head {
             return Ok(None);
         };
         match schedule.value.get(Schedule::MAGIC.len()) {
-            Some(&UNRELEASED_VERSION) => return Err(StateError::UnreleasedLedger),
+            Some(UNRELEASED_VERSION..Schedule::VERSION) => {
+                return Err(StateError::UnreleasedLedger);
+            }
             Some(1..UNRELEASED_VERSION) => return Err(StateError::UnmigratedLedger),
             _ => {}
         }

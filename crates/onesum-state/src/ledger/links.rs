@@ -28,6 +28,7 @@ pub struct LinkRecord {
 impl Document for LinkRecord {
     const NAME: &'static str = "link record";
     const MAGIC: [u8; 4] = *b"1SLL";
+    const VERSION: u8 = 2;
 }
 
 /// One verified version of the ledger's links.

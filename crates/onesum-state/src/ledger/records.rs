@@ -36,7 +36,7 @@ impl Document for Schedule {
     const MAGIC: [u8; 4] = *b"1SLS";
     /// Every program reads this record before it writes, so this is also the ledger's version. Raise it
     /// whenever the previous release must not use the ledger; only `onesum migrate` accepts an earlier one.
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 }
 
 /// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake

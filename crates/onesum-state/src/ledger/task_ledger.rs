@@ -169,6 +169,14 @@ impl Ledger for TaskLedger {
         self.inner.check_members().await
     }
 
+    async fn move_leader(
+        &self,
+        leader_index: usize,
+        successor_index: usize,
+    ) -> Result<(), LedgerError> {
+        self.inner.move_leader(leader_index, successor_index).await
+    }
+
     async fn maintain(&self) -> Result<(), LedgerError> {
         self.inner.maintain().await
     }

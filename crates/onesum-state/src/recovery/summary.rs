@@ -43,7 +43,7 @@ pub struct LedgerSummary {
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// What a ledger lacks, and gets back from a mark without an operator.
