@@ -11,6 +11,7 @@ T = TypeVar("T")
 _VERSION = 1
 _SUM_MAGIC = b"1SSM"
 _SUM_HEADER_BYTES = 10
+_UNRELEASED_VERSIONS = {(b"1SEC", 2), (b"1SWT", 2)}
 # The documents that have more than one version.
 _LATEST_VERSIONS = {
     b"1SOC": 3,
@@ -77,6 +78,7 @@ def decode_document(document: bytes, magic: bytes, name: str, read: Callable[[Re
     actual_magic, reader.version = reader.read_bytes(4), reader.read_integer(1)
     reader.require(actual_magic == magic, f"has magic {actual_magic!r}; expected {magic!r}")
     versions = list(range(_VERSION, _LATEST_VERSIONS.get(magic, _VERSION) + 1))
+    versions = [version for version in versions if (magic, version) not in _UNRELEASED_VERSIONS]
     reader.require(
         reader.version in versions, f"has version {reader.version}; expected one of {versions}"
     )
