@@ -129,10 +129,10 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 1: 95f51152",
-                "log request 1: 9c43b550",
-                "log response 1: 711c0021",
-                "certified log state 1: 1fe11df4"
+                "log record 2: 50c0bbfd",
+                "log request 2: f8828b25",
+                "log response 2: e22df8fc",
+                "certified log state 2: 9b8ede2c"
             ]
         );
     }

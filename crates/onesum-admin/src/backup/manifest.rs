@@ -185,7 +185,7 @@ mod tests {
     fn no_format_changes_without_its_version() {
         assert_eq!(
             fingerprint_layout::<BackupManifest>(),
-            "backup manifest 6: cef939ec"
+            "backup manifest 7: 2b53aed0"
         );
     }
 

@@ -363,9 +363,9 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 8: 3e89128d",
-            "enclave reply 8: d47875eb",
-            "host frame 4: 7f39ae47",
+            "enclave call 9: ae982a42",
+            "enclave reply 9: ec2cdefa",
+            "host frame 5: dded6f58",
             "enclave frame 3: de2b4047"
         ]
     );

@@ -34,8 +34,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "schedule record 7: 93bf53ff",
-            "link record 1: 79ffaa1c",
+            "schedule record 8: 93bf53ff",
+            "link record 2: 66d6aab3",
             "clock record 4: e257947c",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",

@@ -260,6 +260,6 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 5: e3e31e11");
+        assert_eq!(actual, "ledger summary 6: 8188c50d");
     }
 }
