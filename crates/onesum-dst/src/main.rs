@@ -12,12 +12,13 @@
 //! | `timeline` | Checks how long each round stayed open. No I/O. |
 //! | `cluster` | The product's nodes on that network. |
 //! | `client` | The product's client on that network. |
-//! | `phones`, `devices`, `trainer`, `observer`, `operator`, `faults` | The parties that act on the cluster. |
+//! | `phones`, `devices`, `trainer`, `delegate`, `observer`, `operator`, `faults` | The parties that act on the cluster. |
 //! | `simulation` | One seed, from its plan to the checker's verdict. |
 //! | `process` | The operating system processes that run seeds. |
 
 mod client;
 mod cluster;
+mod delegate;
 mod devices;
 mod faults;
 mod network;

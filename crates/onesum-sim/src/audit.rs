@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onesum_client::{Bundle, Client, ClientError};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{DeviceId, MemberList, RoundNumber, Task, VerifiedOutcome};
+use onesum_protocol::{DeviceId, MemberList, Round, RoundNumber, Task, VerifiedOutcome};
 
 use crate::discrepancy::{Discrepancy, compare_sums};
 use crate::phone::Cohort;
@@ -31,16 +31,14 @@ pub(crate) struct Audit {
 /// Recomputes the sum of any members, of any shard, from the scenario alone.
 pub(crate) struct PlainSums {
     scenario: Scenario,
-    updates: UpdateSource,
     phone_indexes: HashMap<DeviceId, u32>,
 }
 
 impl PlainSums {
-    pub fn new(scenario: &Scenario, task: &Task) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
         let seed = scenario.seed;
         Self {
             scenario: scenario.clone(),
-            updates: UpdateSource::new(task, seed),
             phone_indexes: (0..scenario.phone_count)
                 .map(|index| (derive_device_id(seed, index), index))
                 .collect(),
@@ -55,17 +53,22 @@ impl PlainSums {
     /// Compares `sum` with the sum of the members' updates, on the current rayon pool.
     pub fn check_sum(
         &self,
-        round: RoundNumber,
+        round: &Round,
         members: impl Iterator<Item = DeviceId>,
         sum: &[i64],
     ) -> Result<(), Discrepancy> {
         let find_update = |device_id| {
             let phone_index =
                 (self.find_phone_index(device_id)).ok_or(Discrepancy::UnknownMember(device_id))?;
-            Ok(PhonePlan::name_update(&self.scenario, round, phone_index))
+            Ok(PhonePlan::name_update(
+                &self.scenario,
+                round.number(),
+                phone_index,
+            ))
         };
         let ids = members.map(find_update).collect::<Result<Vec<_>, _>>()?;
-        compare_sums(sum, &self.updates.sum_updates(&ids))
+        let updates = UpdateSource::new(round.task(), self.scenario.seed);
+        compare_sums(sum, &updates.sum_updates(&ids))
     }
 }
 
@@ -121,7 +124,9 @@ fn audit_bundle(
 
     let sum_check = result.sum.map(|sum| {
         let device_ids = members.entries().iter().map(|entry| entry.device_id());
-        fleet.plain_sums.check_sum(round, device_ids, sum.values())
+        fleet
+            .plain_sums
+            .check_sum(result.outcome.round(), device_ids, sum.values())
     });
     Ok(Audit {
         outcome: result.outcome,

@@ -314,7 +314,7 @@ pub(crate) async fn create_fleet(
     Ok(Fleet {
         committer,
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
-        plain_sums: PlainSums::new(&scenario, spec),
+        plain_sums: PlainSums::new(&scenario),
         scenario,
         trust: task.trust.clone(),
         urls: target.urls.clone().into(),

@@ -55,6 +55,8 @@ pub struct Cluster {
     pub staged_receipt_key: SigningKey,
     /// The last two of `replicas`, if a script may add them to a roster of four.
     pub spare_replicas: Vec<NewReplica>,
+    /// That of the genesis, if the plan has a delegate.
+    pub delegate_key: SigningKey,
     /// The receipt key before the last rotation.
     pub(super) old_receipt_key: SigningKey,
     /// An aggregator that starts with the key and the trust file from before that rotation.
@@ -99,7 +101,15 @@ impl Cluster {
             parameters.max_clients = plan.max_clients;
             parameters.norm_bound = plan.norm_bound;
         });
-        let genesis = enclave.sign_genesis();
+        let delegate_key = SigningKey::from_seed(&[3; 32]);
+        let genesis = enclave.sign_genesis_with(|base| match plan.has_delegate {
+            true => base.with_delegate(delegate_key.public_key()),
+            false => base,
+        });
+        if plan.has_delegate {
+            // The replicas start with the permit for a genesis without one.
+            enclave.permit_link(&genesis);
+        }
         let TestReplicas {
             fixture,
             mut replicas,
@@ -136,6 +146,7 @@ impl Cluster {
             fixture,
             keyring,
             spare_replicas,
+            delegate_key,
             old_receipt_key,
             outdated_host: Mutex::default(),
             urls: (0..plan.aggregator_count).map(build_url).collect(),

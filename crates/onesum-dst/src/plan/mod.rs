@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
-use onesum_protocol::{MIN_MEMBER_COUNT, ReplicaSet, RoundNumber};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, ReplicaSet, RoundNumber};
 use onesum_sim::derive_rng;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -37,6 +37,8 @@ const FIRST_OPERATOR_GROUP: u64 = 24;
 /// From this group on, the first two of each [`ROSTER_GROUP_INTERVAL`] have only [`Profile::RosterChanges`].
 const FIRST_ROSTER_GROUP: u64 = 32;
 const ROSTER_GROUP_INTERVAL: u64 = 16;
+/// Two in three groups from this one on have a delegate, who reshapes the task.
+const FIRST_DELEGATE_GROUP: u64 = 35;
 const GROUP_SIZE: u64 = 50;
 /// One in this many groups has six replicas.
 const SIX_REPLICA_INTERVAL: u64 = 4;
@@ -73,6 +75,10 @@ pub struct GroupPlan {
     pub store_count: usize,
     pub has_operator_scripts: bool,
     pub has_roster_scripts: bool,
+    /// Whether each seed requests a reshape.
+    pub has_delegate: bool,
+    /// Whether a reshape precedes the prefix's rounds. Its first round is then within one of the main round.
+    pub has_prefix_reshape: bool,
 }
 
 /// What follows the prefix.
@@ -87,6 +93,8 @@ pub struct SeedPlan {
     pub faults: Vec<Fault>,
     /// The trainer's calls, each with the number of rounds from the open one to its round.
     pub assignments: Vec<(Trigger, u64)>,
+    /// The delegate's request.
+    pub reshape: Option<Trigger>,
 }
 
 /// A family of fault schedules.
@@ -166,11 +174,23 @@ impl GroupPlan {
             (MIN_MEMBER_COUNT, 18),
         ];
         let has_prefix = rng.random_bool(0.96);
-        let [finished_round_count, pending_round_count] =
+        let [mut finished_round_count, pending_round_count] =
             [&[(0, 9), (1, 1)][..], &[(0, 1), (1, 12), (2, 7)]]
                 .map(|counts| u64::from(has_prefix) * choose_weighted(rng, counts));
         let has_operator_scripts = group_index >= FIRST_OPERATOR_GROUP;
+        let delegate_rng = &mut derive_rng(group_index, "delegate", &[]);
+        let has_roster_scripts =
+            group_index >= FIRST_ROSTER_GROUP && group_index % ROSTER_GROUP_INTERVAL < 2;
+        let has_delegate =
+            group_index >= FIRST_DELEGATE_GROUP && group_index % 3 != 1 && !has_roster_scripts;
+        let has_prefix_reshape = has_delegate && has_prefix && delegate_rng.random_bool(0.75);
+        if has_prefix_reshape {
+            finished_round_count =
+                DESCRIPTOR_LOOKAHEAD - pending_round_count - 1 + delegate_rng.random_range(0..3);
+        }
         Self {
+            has_delegate,
+            has_prefix_reshape,
             max_clients: u16::MAX.into(),
             has_prefix,
             finished_round_count,
@@ -183,8 +203,7 @@ impl GroupPlan {
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
             store_count: ZONE_COUNT * (1 + usize::from(has_operator_scripts && rng.random())),
             has_operator_scripts,
-            has_roster_scripts: group_index >= FIRST_ROSTER_GROUP
-                && group_index % ROSTER_GROUP_INTERVAL < 2,
+            has_roster_scripts,
             replica_set: match group_index % SIX_REPLICA_INTERVAL {
                 1 => ReplicaSet::FourOfSix,
                 _ => ReplicaSet::ThreeOfFour,
@@ -212,6 +231,8 @@ impl GroupPlan {
             store_count: ZONE_COUNT,
             has_operator_scripts: false,
             has_roster_scripts: false,
+            has_delegate: false,
+            has_prefix_reshape: false,
             replica_set: ReplicaSet::ThreeOfFour,
         }
     }
@@ -362,6 +383,7 @@ impl SeedPlan {
             },
             phones,
             assignments,
+            reshape: group.has_delegate.then(|| planner.draw_trigger(0.5)),
         }
     }
 }

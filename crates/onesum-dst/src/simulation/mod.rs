@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join_all, join3, maybe_done};
+use futures::future::{join_all, join4, maybe_done};
 use onesum_protocol::RoundNumber;
 use onesum_sim::history::Event;
 use onesum_sim::{EventLog, Scenario};
@@ -21,6 +21,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, supervise_aggregator};
+use crate::delegate::{Delegate, SEED_DIMENSIONS};
 use crate::devices::LongLivedDevice;
 use crate::faults::FaultInjector;
 use crate::network::{Host, HostFault, Rule, RuleGuard};
@@ -49,6 +50,7 @@ pub struct Simulation {
     scenario: Scenario,
     phones: Phones,
     trainer: Trainer,
+    delegate: Delegate,
     observer: Observer,
     events: Arc<Mutex<UnboundedReceiver<Event>>>,
     /// Keeps the prefix's full rounds from their release.
@@ -109,6 +111,7 @@ impl Simulation {
         Self {
             phones: Phones::new(cluster.clone(), scenario.clone()),
             trainer: Trainer::new(cluster.clone()),
+            delegate: Delegate::new(cluster.clone()),
             observer: Observer::new(cluster.clone()),
             release_delay: Mutex::default(),
             events,
@@ -176,7 +179,13 @@ impl Simulation {
             },
         ));
         let release = self.permit_releases(injector, plan.first_release);
-        let mut clients = pin!(maybe_done(join3(phones, assignments, release)));
+        let reshape = async {
+            if let Some(start) = plan.reshape {
+                injector.wait_for_trigger(start).await;
+                self.delegate.reshape_task(SEED_DIMENSIONS).await;
+            }
+        };
+        let mut clients = pin!(maybe_done(join4(phones, assignments, release, reshape)));
         let mut faults = pin!(self.run_faults(plan, injector));
         tokio::select! {
             result = &mut faults => result?,

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::{LivenessError, RECOVERY_TIMEOUT, Simulation, apply_timeout};
 use crate::client::create_client;
+use crate::delegate::PREFIX_DIMENSIONS;
 use crate::faults::FaultInjector;
 use crate::network::sleep_randomly;
 use crate::plan::{EpochStart, PhonePlan};
@@ -26,6 +27,9 @@ impl Simulation {
         let _ = create_client(&self.cluster, PhonePlan::RELIABLE, None)
             .fetch_open_round()
             .await;
+        if plan.has_prefix_reshape {
+            self.delegate.reshape_task(PREFIX_DIMENSIONS).await;
+        }
         for _ in 0..plan.finished_round_count {
             let round = self.fill_round(PHONES_PER_FINISHED_ROUND).await;
             self.cluster.close_at_deadline(round).await;

@@ -43,7 +43,8 @@ impl Simulation {
             phone_count: self.phones.count_phones(),
             ..self.scenario.clone()
         };
-        let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &scenario);
+        let task = self.delegate.list_specs();
+        let mut checker = Checker::new(task.clone(), &scenario);
         let (mut outcomes, mut seals) = (
             BTreeMap::new(),
             SealChecker::new(self.cluster.plan.replica_set.quorum_size()),
@@ -71,9 +72,10 @@ impl Simulation {
         seals
             .list_violations(self.cluster.get_first_round())
             .for_each(trace::record_violation);
-        outcomes
-            .values()
-            .for_each(|outcome| self.trainer.check_outcome(outcome));
+        for outcome in outcomes.values() {
+            self.trainer.check_outcome(outcome);
+            self.delegate.check_outcome(&task, outcome);
+        }
         let coverage = report.coverage;
         trace::add_count("rounds", coverage.round_count);
         trace::add_count(

@@ -76,10 +76,18 @@ impl TestReplicas {
 
     /// Signs the first link. A task whose `first_round` is above 1 gets it as a migration would.
     pub fn sign_genesis(&self) -> LinkRequest {
+        self.sign_genesis_with(|base| base)
+    }
+
+    /// Like [`Self::sign_genesis`], with the base that `edit` returns.
+    pub fn sign_genesis_with(
+        &self,
+        edit: impl FnOnce(RecoveryBase) -> RecoveryBase,
+    ) -> LinkRequest {
         let trust = self.fixture.without_genesis().trust;
         let base = RecoveryBase::for_migration(&trust, None, trust.task.parameters().first_round);
         let base = base.expect("the fixture's trust file has a roster");
-        LinkRequest::sign_recovery(base, 0, self.list_owners())
+        LinkRequest::sign_recovery(edit(base), 0, self.list_owners())
     }
 
     /// Signs a recovery from `certified`, without the replicas `absent_indexes`.

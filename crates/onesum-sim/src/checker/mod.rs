@@ -54,7 +54,7 @@ impl Checker {
     /// Starts with no events.
     pub fn new(task: Task, scenario: &Scenario) -> Self {
         Self {
-            sums: PlainSums::new(scenario, &task),
+            sums: PlainSums::new(scenario),
             task,
             expected_outcome: scenario.expected_outcome,
             retained_rounds: scenario.get_retained_rounds(),

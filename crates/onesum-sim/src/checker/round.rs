@@ -414,7 +414,7 @@ impl RoundEvidence {
     fn accept_sum(&mut self, bytes: &[u8], sums: &PlainSums) -> VerificationResult {
         let sum = self.get_outcome().verify_sum(bytes)?;
         let device_ids = self.members.iter().flatten().map(|member| member.0);
-        let comparison = sums.check_sum(self.round, device_ids, sum.values());
+        let comparison = sums.check_sum(self.get_outcome().round(), device_ids, sum.values());
         let is_exact = comparison.is_ok();
         self.report_discrepancy(comparison);
         self.is_sum_exact |= is_exact;
