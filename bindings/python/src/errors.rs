@@ -195,6 +195,7 @@ impl IntoPyErr for onesum_training::LineageError {
             | Self::InvalidClipping { .. }
             | Self::FixedClipNorm
             | Self::UnusableTensor { .. }
+            | Self::IncompatibleTensor { .. }
             | Self::NoInitialModel(_) => PyValueError::new_err(self.to_string()),
             _ => LineageError::new_err(self.to_string()),
         }

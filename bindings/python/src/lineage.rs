@@ -236,6 +236,31 @@ impl Lineage {
         py.detach(|| Some(self.0.lock().next_round()?.0))
     }
 
+    /// Returns `published_model` for rounds with a schema, or `None` if that needs `record_reshape`.
+    fn find_published_model(&self, py: Python<'_>, schema_digest: &str) -> Option<ModelFile> {
+        let digest = schema_digest.parse().ok()?;
+        py.detach(|| {
+            self.0
+                .lock()
+                .find_published_model(digest)
+                .cloned()
+                .map(ModelFile)
+        })
+    }
+
+    /// Returns the model to publish under `schema`.
+    fn record_reshape(
+        &self,
+        py: Python<'_>,
+        schema: &Schema,
+        template: Option<&ModelFile>,
+    ) -> PyResult<ModelFile> {
+        let template = template.map(|template| &template.0);
+        py.detach(|| self.0.lock().record_reshape(&schema.0, template))
+            .map(ModelFile)
+            .into_py_result()
+    }
+
     fn record_start(&self, py: Python<'_>, round_number: u64) -> PyResult<()> {
         py.detach(|| self.0.lock().record_start(RoundNumber(round_number)))
             .into_py_result()

@@ -105,6 +105,15 @@ impl Schema {
         self.0.dimension()
     }
 
+    /// The shape of each tensor, by name.
+    #[getter]
+    fn shapes(&self) -> BTreeMap<&str, &[usize]> {
+        let tensors = self.0.parameters().tensors.iter();
+        tensors
+            .map(|spec| (&spec.name[..], &spec.shape[..]))
+            .collect()
+    }
+
     /// The largest weight of one update.
     #[getter]
     fn max_weight(&self) -> u32 {

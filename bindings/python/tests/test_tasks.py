@@ -93,25 +93,31 @@ def test_a_vocabulary_grows_during_training(cluster: onesum.LocalCluster, tmp_pa
         cluster.close_round("de")
         return receipt
 
-    with ThreadPoolExecutor(1) as executor:
-        first = onesum.Trainer(
-            client, SMALL_SCHEMA, state_directory=tmp_path / "small", initial_model=SMALL
+    def create_trainer() -> onesum.Trainer:
+        return onesum.Trainer(
+            client,
+            SMALL_SCHEMA,
+            state_directory=tmp_path / "lineage",
+            initial_model=SMALL,
+            initialize_model=lambda schema: {
+                name: np.full(shape, -1, np.float32) for name, shape in schema.shapes.items()
+            },
         )
-        training = executor.submit(first.run, 2)
-        join_round(1, 0.25)
-        for number in range(2, 9):
+
+    with ThreadPoolExecutor(1) as executor:
+        steps = create_trainer().iterate_steps()
+        training = executor.submit(lambda: [next(steps) for _ in range(7)])
+        for number in range(1, 8):
             wait_until(lambda number=number: number in phone.fetch_schedule().model_digests)
             cluster.close_round("de")
-        with pytest.raises(onesum.SchemaMismatchError, match="round 9 has another schema"):
-            training.result()
-        grown = {"weight": np.pad(first.model.load_tensors()["weight"], (0, 2))}
-        second = onesum.Trainer(
-            client, client.fetch_schema(9), state_directory=tmp_path / "large", initial_model=grown
-        )
-        training = executor.submit(second.run, 1)
+        assert [step.round_number for step in training.result()] == [*range(1, 8)]
+        # Round 9 has its larger model before round 8 adds a sum of the smaller one.
+        assert 9 in phone.fetch_schedule().model_digests
+        training = executor.submit(create_trainer().run, 2)
+        join_round(8, 0.25)
         receipt = join_round(9, 0.5)
         model = training.result()
-    np.testing.assert_allclose(model.load_tensors()["weight"], [0.75] * 4 + [0.5] * 2, atol=0.01)
+    np.testing.assert_allclose(model.load_tensors()["weight"], [0.75] * 4 + [-0.5] * 2, atol=0.01)
 
     trust = ["--trust", cluster.trust_path]
     model_path, bundle, mean_path = (
@@ -120,8 +126,10 @@ def test_a_vocabulary_grows_during_training(cluster: onesum.LocalCluster, tmp_pa
         tmp_path / "mean.safetensors",
     )
     model_path.write_bytes(model.to_bytes())
-    arguments = ["--archive", tmp_path / "large", "--task", "de", *trust]
-    assert "1 certified sums" in run_command(ONESUM_PATH, "verify-model", model_path, *arguments)
+    arguments = ["--archive", tmp_path / "lineage", "--task", "de", *trust]
+    output = run_command(ONESUM_PATH, "verify-model", model_path, *arguments)
+    assert "2 certified sums" in output
+    assert f"from round 9: the schema {LARGE_SCHEMA.digest}, with 2 new values" in output
     service = ["--task", "de", "--url", client.urls[0], *trust]
     run_command(ONESUM_PATH, "result", 9, "--output", bundle, "--mean", mean_path, *service)
     result = onesum.verify_bundle(bundle, cluster.trust_path, task="de", receipt=receipt)

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use onesum_client::{FileError, read_file, read_text_file, write_file_atomically};
 use onesum_protocol::catalogue::TaskVersions;
-use onesum_protocol::{Document, EpochChain, ModelDigest, RoundNumber, Task, Trust};
+use onesum_protocol::{Digest, Document, EpochChain, ModelDigest, RoundNumber, Task, Trust};
 use onesum_tensors::{ModelFile, Schema};
 use serde::{Deserialize, Serialize};
 
+use crate::reshape::ReshapeDigests;
 use crate::{LineageError, Optimizer, Publication};
 
 pub(crate) const MANIFEST_FILE: &str = "lineage.json";
@@ -56,6 +57,7 @@ pub(crate) enum Event {
     Start {
         round: RoundNumber,
     },
+    Reshape(ReshapeDigests),
     Sum {
         round: RoundNumber,
     },
@@ -127,6 +129,14 @@ impl Archive {
         self.parse_text(SCHEMA_FILE, Schema::from_json)
     }
 
+    /// Reads the schema of a reshape.
+    pub(crate) fn read_later_schema(&self, digest: Digest) -> Result<Schema, FileError> {
+        let name = build_schema_name(digest);
+        Some(self.parse_text(&name, Schema::from_json)?)
+            .filter(|schema| schema.digest() == digest)
+            .ok_or_else(|| self.reject_digest(&name))
+    }
+
     pub(crate) fn read_initial_model(&self) -> Result<ModelFile, LineageError> {
         Ok(ModelFile::from_bytes(self.read_bytes(INITIAL_MODEL_FILE)?)?)
     }
@@ -157,6 +167,10 @@ impl Archive {
         FileError::new("read", &self.resolve(name), cause)
     }
 
+    pub(crate) fn reject_digest(&self, name: &str) -> FileError {
+        self.reject_file(name, "its contents do not have the digest in its name")
+    }
+
     fn parse_text<T, E: Display>(
         &self,
         name: &str,
@@ -165,6 +179,14 @@ impl Archive {
         parse(&read_text_file(&self.resolve(name), MAX_FILE_BYTES)?)
             .map_err(|error| self.reject_file(name, error))
     }
+}
+
+pub(crate) fn build_schema_name(digest: Digest) -> String {
+    format!("schema-{digest}.json")
+}
+
+pub(crate) fn build_template_name(digest: ModelDigest) -> String {
+    format!("template-{digest}.safetensors")
 }
 
 pub(crate) fn build_outcome_name(round: RoundNumber) -> String {

@@ -37,8 +37,16 @@ pub enum LineageError {
         "adaptive clipping needs a schema of version 3 with a clip_norm and the metric is_clipped"
     )]
     FixedClipNorm,
-    #[error("the initial model's tensor {name:?} {defect}")]
+    #[error("the model's tensor {name:?} {defect}")]
     UnusableTensor { name: String, defect: &'static str },
+    #[error(
+        "a reshape cannot change the tensor {name:?} from {previous} to {next}; keep its type and its number of axes, or give it another name"
+    )]
+    IncompatibleTensor {
+        name: String,
+        previous: String,
+        next: String,
+    },
     #[error("{} has no lineage yet, so it needs an initial model", .0.display())]
     NoInitialModel(PathBuf),
     #[error("{} has other files than a lineage's; choose an empty directory", .0.display())]

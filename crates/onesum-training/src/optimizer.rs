@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::LineageError;
+use crate::reshape::copy_shared_elements;
 
 /// A server optimizer with its hyperparameters.
 #[derive(
@@ -35,6 +36,27 @@ pub(crate) struct Moments {
     second: Vec<f64>,
     /// One less the product of each step's `beta1`, and likewise for `beta2`.
     corrections: [f64; 2],
+}
+
+impl Moments {
+    /// Returns the moments of the reshaped tensor, as if each new element had had only changes of zero.
+    pub(crate) fn reshape_tensor(&self, previous_shape: &[usize], shape: &[usize]) -> Self {
+        let [first, second] = [&self.first, &self.second].map(|previous| {
+            let length = if previous.is_empty() {
+                0
+            } else {
+                shape.iter().product()
+            };
+            let mut moment = vec![0.0; length];
+            copy_shared_elements((previous, previous_shape), (&mut moment, shape));
+            moment
+        });
+        Self {
+            first,
+            second,
+            ..*self
+        }
+    }
 }
 
 impl Optimizer {

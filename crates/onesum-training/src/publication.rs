@@ -1,5 +1,7 @@
 //! How a trainer turns its model into the file that devices train on.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_tensors::{DataType, IS_CLIPPED_METRIC, ModelFile, RoundClipNorm, Schema, WeightedMean};
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,39 @@ pub struct AdaptiveClipping {
     pub learning_rate: f64,
 }
 
+/// The latest model under one schema.
+#[derive(Clone)]
+pub(crate) struct ModelFiles {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) model: ModelFile,
+    /// That model as devices get it.
+    pub(crate) published_model: ModelFile,
+}
+
+impl ModelFiles {
+    /// The model is published unchanged.
+    pub(crate) fn new(schema: Schema, model: ModelFile) -> Self {
+        Self {
+            schema: schema.into(),
+            published_model: model.clone(),
+            model,
+        }
+    }
+
+    /// `clip_norm` applies only if the schema allows adaptive clipping.
+    pub(crate) fn replace_model(
+        &mut self,
+        model: ModelFile,
+        publication: Publication,
+        clip_norm: Option<f64>,
+    ) -> Result<(), LineageError> {
+        let clip_norm = clip_norm.filter(|_| publication.check(&self.schema).is_ok());
+        self.published_model = publication.build_file(&model, clip_norm)?;
+        self.model = model;
+        Ok(())
+    }
+}
+
 impl Publication {
     pub(crate) fn check(&self, schema: &Schema) -> Result<(), LineageError> {
         let Some(clipping) = self.clipping else {
@@ -53,8 +88,7 @@ impl Publication {
         .ok_or(LineageError::FixedClipNorm)
     }
 
-    /// `clip_norm` is present exactly with [`Self::clipping`].
-    pub(crate) fn build_file(
+    fn build_file(
         &self,
         model: &ModelFile,
         clip_norm: Option<f64>,

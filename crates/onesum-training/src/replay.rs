@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::{Gap, find_previous_round, find_spec, verify_outcome};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome};
-use onesum_tensors::{ModelFile, Schema, WeightedMean};
+use onesum_tensors::{Schema, WeightedMean};
 
 use crate::archive::{Archive, Event, Step, build_outcome_name, build_sum_name};
+use crate::publication::ModelFiles;
+use crate::reshape::{PendingReshape, ReshapeDigests, reshape_model};
 use crate::weights::Weights;
 use crate::{LineageError, Optimizer, Publication};
 
@@ -18,12 +20,12 @@ pub(crate) struct Replay {
     /// With the archive's chain. A simulation has none.
     pub(crate) trust: Option<Trust>,
     pub(crate) state: State,
-    /// The model of `state`.
-    pub(crate) model: ModelFile,
-    /// That model as devices get it.
-    pub(crate) published_model: ModelFile,
-    schema: Schema,
-    initial_model: ModelFile,
+    /// The model of `state`, under the schema of the latest sum, or else the initial one.
+    pub(crate) current: ModelFiles,
+    /// The reshape that `state` names.
+    pending_reshape: Option<PendingReshape>,
+    /// The digests of the initial schema and of the initial model.
+    origin: (Digest, ModelDigest),
 }
 
 /// Everything that the events so far determine.
@@ -37,7 +39,9 @@ pub(crate) struct State {
     pub(crate) publication: Publication,
     /// Present with adaptive clipping. A published model has it rounded.
     clip_norm: Option<f64>,
-    /// Those of the initial model and of each step's published one.
+    schema_digest: Digest,
+    pending_reshape: Option<ReshapeDigests>,
+    /// Those of the initial model and of each step's published one, also under a pending reshape.
     model_digests: BTreeSet<[u8; 32]>,
     weights: Weights,
 }
@@ -63,26 +67,27 @@ impl Replay {
                 settings: model.settings().unwrap_or_default().into(),
                 publication: Publication::default(),
                 clip_norm: None,
+                schema_digest: schema.digest(),
+                pending_reshape: None,
                 model_digests: [model.digest().0].into(),
                 weights: Weights::from_model(&schema, &model)?,
             },
-            initial_model: model.clone(),
-            published_model: model.clone(),
-            model,
+            origin: (schema.digest(), model.digest()),
+            current: ModelFiles::new(schema, model),
+            pending_reshape: None,
             archive,
-            schema,
         })
     }
 
     /// Applies the recorded `step`, and checks its digests.
     pub(crate) fn repeat_step(&mut self, step: &Step) -> Result<(), LineageError> {
         let step_index = self.state.step_count;
-        if step.parent_digest != self.model.digest() {
+        if step.parent_digest != self.current.model.digest() {
             return Err(LineageError::AlteredStep(step_index));
         }
         self.apply_event(&step.event)?;
         match step.event {
-            _ if step.model_digest == self.model.digest() => Ok(()),
+            _ if step.model_digest == self.current.model.digest() => Ok(()),
             Event::Sum { round } => Err(LineageError::Diverged {
                 round,
                 optimizer: self.state.optimizer,
@@ -109,10 +114,17 @@ impl Replay {
                 (self.state.optimizer, self.state.settings) = (optimizer, settings.clone());
             }
             Event::Publication { publication } => {
-                publication.check(&self.schema)?;
-                let clip_norm = self.state.clip_norm.or(self.schema.parameters().clip_norm);
+                publication.check(&self.current.schema)?;
+                let clip_norm = self
+                    .state
+                    .clip_norm
+                    .or(self.current.schema.parameters().clip_norm);
                 self.state.clip_norm = publication.clipping.and(clip_norm);
                 self.state.publication = publication;
+            }
+            Event::Reshape(digests) => {
+                let reshape = PendingReshape::load(&self.archive, digests, &self.current.model)?;
+                (self.state.pending_reshape, self.pending_reshape) = (Some(digests), Some(reshape));
             }
             Event::Start { round } if self.state.next_round.is_none() => {
                 self.state.next_round = Some(round)
@@ -130,7 +142,10 @@ impl Replay {
                         actual: round,
                     });
                 }
-                mean = self.verify_round(round, event)?;
+                if let Some((schema_digest, verified)) = self.verify_round(round, event)? {
+                    self.adopt_schema(schema_digest)?;
+                    mean = Some(verified);
+                }
                 self.state.next_round = Some(match *event {
                     Event::Gap { next_round, .. } => next_round,
                     _ => round.next(),
@@ -142,18 +157,52 @@ impl Replay {
             // Without weight the mean is zero, which would still move a model by its momentum.
             if mean.total_weight > 0 {
                 self.state.weights.apply_mean(&self.state.optimizer, mean);
-                self.state.clip_norm = (self.state.publication.clipping.zip(self.state.clip_norm))
-                    .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
+                // A later schema may have a fixed clip norm.
+                if self.state.publication.check(&self.current.schema).is_ok() {
+                    self.state.clip_norm =
+                        (self.state.publication.clipping.zip(self.state.clip_norm))
+                            .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
+                }
             }
         }
         self.state.step_count += 1;
-        self.model = (self.state.weights).build_model(&self.initial_model, &self.state.settings)?;
-        self.published_model =
-            (self.state.publication).build_file(&self.model, self.state.clip_norm)?;
-        self.state
-            .model_digests
-            .insert(self.published_model.digest().0);
+        update_files(
+            &self.state,
+            &mut self.current,
+            self.pending_reshape.as_mut(),
+        )?;
+        let digests = Vec::from_iter(
+            self.list_files()
+                .map(|files| files.published_model.digest().0),
+        );
+        self.state.model_digests.extend(digests);
         Ok(mean)
+    }
+
+    /// Lists the latest model, and then the same under a pending reshape.
+    pub(crate) fn list_files(&self) -> impl Iterator<Item = &ModelFiles> {
+        let pending = self.pending_reshape.iter().map(|reshape| &reshape.files);
+        [&self.current].into_iter().chain(pending)
+    }
+
+    /// Returns the item of [`Self::list_files`] whose schema has `digest`.
+    pub(crate) fn find_files(&self, digest: Digest) -> Option<&ModelFiles> {
+        self.list_files()
+            .find(|files| files.schema.digest() == digest)
+    }
+
+    /// Completes the pending reshape, if it is to the schema of a certified sum. A catalogue is unsigned, and
+    /// a recovery can undo a reshape, so nothing else may discard a trained value.
+    fn adopt_schema(&mut self, digest: Digest) -> Result<(), LineageError> {
+        if let Some(PendingReshape { files, .. }) = &self.pending_reshape
+            && digest != self.state.schema_digest
+        {
+            self.state.weights =
+                (self.state.weights).reshape_tensors(&files.schema, &files.model)?;
+            (self.current, self.state.schema_digest) = (files.clone(), digest);
+            (self.state.pending_reshape, self.pending_reshape) = (None, None);
+        }
+        Ok(())
     }
 
     /// Whether any step so far has given the model with `digest`.
@@ -173,33 +222,43 @@ impl Replay {
         let (bytes, digest) = checkpoint.split_last_chunk()?;
         let state: State =
             (self.hash_checkpoint(bytes).0 == *digest).then(|| borsh::from_slice(bytes).ok())??;
-        let model = (state
-            .weights
-            .build_model(&self.initial_model, &state.settings))
-        .ok()?;
+        let mut current = self.current.clone();
+        if state.schema_digest != self.origin.0 {
+            current.schema = self
+                .archive
+                .read_later_schema(state.schema_digest)
+                .ok()?
+                .into();
+        }
+        update_files(&state, &mut current, None).ok()?;
+        let load_reshape = |digests| PendingReshape::load(&self.archive, digests, &current.model);
+        let mut reshape = state.pending_reshape.map(load_reshape).transpose().ok()?;
+        if let Some(reshape) = &mut reshape {
+            (reshape.files.replace_model(
+                reshape.files.model.clone(),
+                state.publication,
+                state.clip_norm,
+            ))
+            .ok()?;
+        }
         let step = steps.get(state.step_count.checked_sub(1)?)?;
-        let published_model = state.publication.build_file(&model, state.clip_norm).ok()?;
-        (step.model_digest == model.digest()).then(|| {
-            (self.state, self.model, self.published_model) = (state, model, published_model)
-        })
+        (step.model_digest == current.model.digest())
+            .then(|| (self.state, self.current, self.pending_reshape) = (state, current, reshape))
     }
 
-    /// It covers what the state's tensors must match. A new layout of the state needs a new context.
+    /// It covers the start of the lineage. A new layout of the state needs a new context.
     fn hash_checkpoint(&self, bytes: &[u8]) -> Digest {
-        let parts = (
-            self.schema.digest(),
-            self.initial_model.digest(),
-            Digest::hash_bytes(bytes),
-        );
+        let parts = (self.origin, Digest::hash_bytes(bytes));
         Digest::hash_in_context("onesum v2 training checkpoint", &parts)
     }
 
-    /// Checks that `event` is what happened to `round`, and returns its mean.
+    /// Checks that `event` is what happened to `round`, and returns its schema's digest and its mean.
     fn verify_round(
         &self,
         round: RoundNumber,
         event: &Event,
-    ) -> Result<Option<WeightedMean>, LineageError> {
+    ) -> Result<Option<(Digest, WeightedMean)>, LineageError> {
+        let mut schema = &self.current.schema;
         let reject = |reason: &str| LineageError::SkippedSum {
             round,
             reason: reason.into(),
@@ -250,7 +309,11 @@ impl Replay {
                 }
                 (Event::Sum { .. }, Some(task)) => {
                     let outcome = self.load_linked_outcome(task, round)?;
-                    self.schema.check_encoding(outcome.round().task())?;
+                    let spec = outcome.round().task();
+                    let found = (spec.parameters().schema_digest)
+                        .and_then(|digest| self.find_files(digest));
+                    schema = found.map_or(schema, |files| &files.schema);
+                    schema.check_encoding(spec)?;
                     let model_digest = outcome.outcome().model_digest;
                     if !self.has_model(model_digest) {
                         return Err(LineageError::ForeignModel {
@@ -269,11 +332,8 @@ impl Replay {
                 }
                 _ => return Err(LineageError::Simulated),
             };
-        Ok(Some(self.schema.decode_for_model(
-            &values,
-            Some(member_count),
-            model_digest,
-        )?))
+        let mean = schema.decode_for_model(&values, Some(member_count), model_digest)?;
+        Ok(Some((schema.digest(), mean)))
     }
 
     /// The archive lacks the previous outcome only before its first round, and after a skipped one.
@@ -301,4 +361,24 @@ impl Replay {
             .map_err(|cause| LineageError::InvalidRound { round, cause })?;
         Ok(outcome)
     }
+}
+
+/// Builds each file from the weights of `state`.
+fn update_files(
+    state: &State,
+    current: &mut ModelFiles,
+    reshape: Option<&mut PendingReshape>,
+) -> Result<(), LineageError> {
+    current.replace_model(
+        state.weights.build_model(&state.settings)?,
+        state.publication,
+        state.clip_norm,
+    )?;
+    reshape.map_or(Ok(()), |PendingReshape { files, template }| {
+        files.replace_model(
+            reshape_model(&current.model, template)?,
+            state.publication,
+            state.clip_norm,
+        )
+    })
 }

@@ -8,15 +8,16 @@ use std::path::Path;
 
 use onesum_client::{FileError, Gap, find_spec, lock_file};
 use onesum_protocol::{
-    Document, EpochError, ModelDigest, RoundNumber, Trust, UrlKey, VerifiedOutcome,
+    Digest, Document, EpochError, ModelDigest, RoundNumber, Trust, UrlKey, VerifiedOutcome,
 };
 use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
 use crate::archive::{
     Archive, CHAIN_FILE, CHECKPOINT_FILE, Event, INITIAL_MODEL_FILE, MANIFEST_FILE, Manifest,
-    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TASK_FILE, TRUST_FILE, build_outcome_name, build_sum_name,
+    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TRUST_FILE, build_outcome_name, build_sum_name,
 };
 use crate::replay::Replay;
+use crate::reshape::{ReshapeDigests, build_zero_template};
 use crate::weights::Weights;
 use crate::{LineageError, Optimizer, Publication};
 
@@ -28,7 +29,7 @@ pub struct Training {
 
 impl Training {
     /// Opens the archive in `directory`, or starts one with `initial_model`, which an existing archive ignores.
-    /// A simulation has no `trust`.
+    /// For an existing archive, `schema` may be any that the task has had. A simulation has no `trust`.
     pub fn open(
         directory: &Path,
         schema: &Schema,
@@ -52,18 +53,25 @@ impl Training {
             create_archive(&archive, schema, trust, model)?;
         }
         let manifest = archive.read_manifest()?;
+        let initial_schema = archive.read_schema()?;
         let is_same_task = match trust {
             Some(trust) if !manifest.is_simulated => {
                 let stored = onesum_client::read_trust_file(archive.resolve(TRUST_FILE))?;
                 archive.read_task(&stored)?.task.id() == trust.task.id()
             }
-            _ => manifest.is_simulated == trust.is_none(),
+            _ => {
+                manifest.is_simulated
+                    && trust.is_none()
+                    && initial_schema.digest() == schema.digest()
+            }
         };
-        if !is_same_task || archive.read_schema()?.digest() != schema.digest() {
+        if !is_same_task {
             return Err(LineageError::OtherTask(directory.into()));
         }
+        // `trust` may lack a spec of the recorded rounds.
+        let trust = trust.map(|trust| archive.read_task(trust)).transpose()?;
         let checkpoint = archive.read_bytes(CHECKPOINT_FILE).unwrap_or_default();
-        let mut replay = Replay::new(archive, schema.clone(), trust)?;
+        let mut replay = Replay::new(archive, initial_schema, trust.as_ref())?;
         replay.restore_checkpoint(&checkpoint, &manifest.steps);
         for step in &manifest.steps[replay.state.step_count..] {
             replay.repeat_step(step)?;
@@ -71,19 +79,25 @@ impl Training {
         Ok(Self { replay, manifest })
     }
 
-    /// The latest model, with its settings.
+    /// The latest model, with its settings. It has the schema of the latest sum.
     pub fn model(&self) -> &ModelFile {
-        &self.replay.model
+        &self.replay.current.model
     }
 
     /// The latest model as devices get it: see [`Self::record_publication`].
     pub fn published_model(&self) -> &ModelFile {
-        &self.replay.published_model
+        &self.replay.current.published_model
     }
 
     /// How the next model is published.
     pub fn publication(&self) -> Publication {
         self.replay.state.publication
+    }
+
+    /// Returns [`Self::published_model`] for a round with the schema `schema_digest`, or `None` if that needs
+    /// [`Self::record_reshape`].
+    pub fn find_published_model(&self, schema_digest: Digest) -> Option<&ModelFile> {
+        Some(&self.replay.find_files(schema_digest)?.published_model)
     }
 
     /// The optimizer of the next sum.
@@ -135,6 +149,29 @@ impl Training {
             self.record_event(Event::Publication { publication }, &[], None)?;
         }
         Ok(())
+    }
+
+    /// Prepares the lineage for rounds with `schema`, in place of any reshape that has had no sum. The first
+    /// sum with that schema completes the reshape. Returns the model to publish for those rounds.
+    ///
+    /// The reshaped model has the tensors of `template`. An element whose tensor name and index already exist
+    /// keeps its value and its moments. Without a `template`, every tensor stays and new elements are zero.
+    pub fn record_reshape(
+        &mut self,
+        schema: &Schema,
+        template: Option<&ModelFile>,
+    ) -> Result<ModelFile, LineageError> {
+        let template = match template {
+            Some(template) => ModelFile::from_tensors(template.parse_tensors()?, "")?,
+            None => build_zero_template(self.model(), schema)?,
+        };
+        let (digests, files) = ReshapeDigests::encode_files(schema, &template);
+        let files = files
+            .each_ref()
+            .map(|(name, contents)| (name.clone(), &contents[..]));
+        self.record_event(Event::Reshape(digests), &files, None)?;
+        Ok((self.find_published_model(schema.digest()).cloned())
+            .expect("the step has added the schema"))
     }
 
     /// Names the first round that is trained on this lineage.
@@ -224,18 +261,17 @@ impl Training {
         Ok(mean)
     }
 
-    /// The list only grows, so that every recorded round keeps its spec.
+    /// The list only grows, so that every recorded round keeps its spec. A replay selects a spec by its digest.
     fn record_specs(&mut self, offered: &Trust) -> Result<(), LineageError> {
         let known = self.replay.trust.as_ref().ok_or(LineageError::Simulated)?;
-        let stored = onesum_client::read_versions_file(&self.replay.archive.resolve(TASK_FILE))?;
-        let versions = offered.task.versions();
-        if versions.len() > stored.len()
-            && stored
-                .iter()
-                .zip(versions)
-                .all(|(old, new)| old.definition == new.definition)
-        {
-            let trust = known.for_versions(versions).map_err(LineageError::Chain)?;
+        let mut versions = known.task.versions().to_vec();
+        for version in offered.task.versions() {
+            if (versions.iter()).all(|held| held.definition != version.definition) {
+                versions.push(version.clone());
+            }
+        }
+        if versions != known.task.versions() {
+            let trust = known.for_versions(&versions).map_err(LineageError::Chain)?;
             self.replay.archive.write_task(&trust.task)?;
             self.replay.trust = Some(trust);
         }

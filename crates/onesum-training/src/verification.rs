@@ -9,7 +9,9 @@ use onesum_tensors::RawTensor;
 use serde::Serialize;
 
 use crate::archive::{Archive, Event, TRUST_FILE};
+use crate::publication::ModelFiles;
 use crate::replay::Replay;
+use crate::reshape::count_extra_elements;
 use crate::{LineageError, Optimizer};
 
 /// What [`verify_model`] accepts.
@@ -39,6 +41,8 @@ pub struct ModelReport {
     pub sum_count: u64,
     /// Each run of sums under one optimizer, in order.
     pub optimizers: Vec<OptimizerUse>,
+    /// Each change of the schema, in order.
+    pub reshapes: Vec<ReshapeReport>,
     /// The number of rounds whose abort is certified.
     pub aborted_count: u64,
     /// The first round of each gap of a recovery.
@@ -54,6 +58,20 @@ pub struct OptimizerUse {
     pub optimizer: Optimizer,
     pub first_round: RoundNumber,
     pub last_round: RoundNumber,
+}
+
+/// A change of the model's tensors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ReshapeReport {
+    /// The first round whose sum has the schema. It is `None` if the model precedes that sum, so that nothing
+    /// shows that the task has had the schema.
+    pub first_round: Option<RoundNumber>,
+    /// The new schema.
+    pub schema_digest: Digest,
+    /// The number of new elements. Nothing shows where their initial values came from.
+    pub added_count: u64,
+    /// The number of elements that the model has lost.
+    pub removed_count: u64,
 }
 
 /// Shows that `tensors` are a model of the lineage in `directory`: that it follows
@@ -84,46 +102,72 @@ pub fn verify_model(
     let mut report = ModelReport {
         task_id: trust.task.id().0,
         task_name,
-        initial_model_digest: replay.model.digest(),
-        model_digest: replay.model.digest(),
+        initial_model_digest: replay.current.model.digest(),
+        model_digest: replay.current.model.digest(),
         sum_count: 0,
         optimizers: Vec::new(),
+        reshapes: Vec::new(),
         aborted_count: 0,
         gap_rounds: Vec::new(),
         skipped_rounds: Vec::new(),
     };
-    let (mut steps, mut nearest) = (manifest.steps.iter(), None::<Difference>);
-    while let Some(difference) = compare_tensors(tensors, &replay)? {
-        let closer = nearest
-            .take()
-            .filter(|earlier| earlier.differing_count < difference.differing_count);
-        let closest = nearest.insert(closer.unwrap_or(difference));
+    let mut steps = manifest.steps.iter();
+    // The nearest model so far, and the latest one whose tensors differ in more than their values.
+    let (mut nearest, mut mismatch) = (None::<Difference>, None);
+    loop {
+        let previous = replay.current.clone();
+        for candidate in replay.list_files() {
+            match compare_tensors(tensors, candidate, replay.state.sum_count) {
+                Ok(None) => {
+                    report.add_reshape(None, &previous, candidate)?;
+                    (report.model_digest, report.sum_count) =
+                        (candidate.model.digest(), replay.state.sum_count);
+                    return Ok(report);
+                }
+                Ok(Some(difference)) => {
+                    nearest = (nearest
+                        .filter(|earlier| earlier.differing_count < difference.differing_count))
+                    .or(Some(difference));
+                }
+                Err(error) => mismatch = Some(error),
+            }
+        }
         let Some(step) = steps.next() else {
-            let Difference {
-                sum_count,
-                differing_count,
-                ref name,
-                index,
-            } = *closest;
-            return Err(LineageError::AlteredWeights {
-                sum_count,
-                differing_count,
-                name: name.clone(),
-                index,
-            });
+            return Err(
+                (nearest.map(Difference::into_error).or(mismatch)).expect("a replay has a model")
+            );
         };
         replay.repeat_step(step)?;
+        if let Event::Sum { round } = step.event {
+            report.add_reshape(Some(round), &previous, &replay.current)?;
+        }
         report.add_event(
             &step.event,
             replay.state.optimizer,
             options.accepts_skipped_rounds,
         )?;
     }
-    (report.model_digest, report.sum_count) = (replay.model.digest(), replay.state.sum_count);
-    Ok(report)
 }
 
 impl ModelReport {
+    /// Adds a reshape if `next` has another schema than `previous`.
+    fn add_reshape(
+        &mut self,
+        first_round: Option<RoundNumber>,
+        previous: &ModelFiles,
+        next: &ModelFiles,
+    ) -> Result<(), LineageError> {
+        if previous.schema.digest() != next.schema.digest() {
+            self.reshapes.push(ReshapeReport {
+                first_round,
+                schema_digest: next.schema.digest(),
+                added_count: count_extra_elements(&next.model, &previous.model)?,
+                removed_count: count_extra_elements(&previous.model, &next.model)?,
+            });
+        }
+        Ok(())
+    }
+
     fn add_event(
         &mut self,
         event: &Event,
@@ -150,6 +194,7 @@ impl ModelReport {
             }
             Event::Configuration { .. }
             | Event::Publication { .. }
+            | Event::Reshape(_)
             | Event::Start { .. }
             | Event::SimulatedSum { .. } => {}
         }
@@ -165,11 +210,23 @@ struct Difference {
     index: usize,
 }
 
-/// Returns `None` if `tensors` have the bits of the replay's model. Tensors in the types of the published
+impl Difference {
+    fn into_error(self) -> LineageError {
+        LineageError::AlteredWeights {
+            sum_count: self.sum_count,
+            differing_count: self.differing_count,
+            name: self.name,
+            index: self.index,
+        }
+    }
+}
+
+/// Returns `None` if `tensors` have the bits of the model of `files`. Tensors in the types of the published
 /// model are compared with that.
 fn compare_tensors(
     tensors: &[RawTensor<'_>],
-    replay: &Replay,
+    files: &ModelFiles,
+    sum_count: u64,
 ) -> Result<Option<Difference>, LineageError> {
     let list_types = |tensors: &[RawTensor<'_>]| {
         BTreeMap::from_iter(
@@ -178,9 +235,9 @@ fn compare_tensors(
                 .map(|tensor| (tensor.name.clone(), tensor.dtype.clone())),
         )
     };
-    let mut expected = replay.published_model.parse_tensors()?;
+    let mut expected = files.published_model.parse_tensors()?;
     if list_types(&expected) != list_types(tensors) {
-        expected = replay.model.parse_tensors()?;
+        expected = files.model.parse_tensors()?;
     }
     let mut remaining: BTreeMap<_, _> =
         (expected.iter().map(|tensor| (&tensor.name, tensor))).collect();
@@ -210,7 +267,7 @@ fn compare_tensors(
             .filter(|(_, (actual, expected))| actual != expected)
         {
             let start = || Difference {
-                sum_count: replay.state.sum_count,
+                sum_count,
                 differing_count: 0,
                 name: actual.name.clone(),
                 index,

@@ -1,14 +1,27 @@
-//! The trained tensors of a model, in 64 bits, so that steps below a 16-bit model's precision accumulate.
+//! A model's tensors. The trained ones have 64 bits, so that steps below a 16-bit model's precision accumulate.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_tensors::{DataType, ModelFile, RawTensor, Schema, Tensor, Values, WeightedMean};
 
 use crate::optimizer::Moments;
+use crate::reshape::copy_shared_elements;
 use crate::{LineageError, Optimizer};
 
-/// The schema's tensors, in its order. The model's other tensors are frozen.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Weights(Vec<(String, Elements, Moments)>);
+pub(crate) struct Weights {
+    /// The schema's tensors, in its order.
+    trained: Vec<(Header, Elements, Moments)>,
+    /// The model's other tensors.
+    frozen: Vec<(Header, Vec<u8>)>,
+}
+
+/// A tensor as the model file describes it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Header {
+    name: String,
+    dtype: String,
+    shape: Vec<usize>,
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Elements {
@@ -19,14 +32,15 @@ enum Elements {
 impl Weights {
     /// Fails unless `model` has each tensor of `schema`, with its shape and finite values of its kind.
     pub(crate) fn from_model(schema: &Schema, model: &ModelFile) -> Result<Self, LineageError> {
-        let tensors = model.parse_tensors()?;
+        let mut tensors = model.parse_tensors()?;
         let convert = |spec: &onesum_tensors::TensorSpec| {
             let reject = |defect| LineageError::UnusableTensor {
                 name: spec.name.clone(),
                 defect,
             };
-            let raw = (tensors.iter().find(|tensor| tensor.name == spec.name))
+            let index = (tensors.iter().position(|tensor| tensor.name == spec.name))
                 .ok_or_else(|| reject("is missing"))?;
+            let raw = tensors.swap_remove(index);
             if raw.shape != spec.shape {
                 return Err(reject("has another shape than in the schema"));
             }
@@ -38,17 +52,44 @@ impl Weights {
                 elements if matches!(elements, Elements::Integers(_)) != is_integer => Err(reject(
                     "has integers where the schema has floats, or the reverse",
                 )),
-                elements => Ok((spec.name.clone(), elements, Moments::default())),
+                elements => Ok((Header::from(&raw), elements, Moments::default())),
             }
         };
-        (schema.parameters().tensors.iter().map(convert))
-            .collect::<Result<_, _>>()
-            .map(Self)
+        let trained =
+            (schema.parameters().tensors.iter().map(convert)).collect::<Result<_, _>>()?;
+        let frozen = (tensors.iter()).map(|raw| (raw.into(), raw.elements.to_vec()));
+        Ok(Self {
+            trained,
+            frozen: frozen.collect(),
+        })
+    }
+
+    /// Returns the weights of `reshaped`, which is this model under `schema`. A tensor that both schemas have
+    /// keeps its precision and its moments.
+    pub(crate) fn reshape_tensors(
+        &self,
+        schema: &Schema,
+        reshaped: &ModelFile,
+    ) -> Result<Self, LineageError> {
+        let mut weights = Self::from_model(schema, reshaped)?;
+        for (header, elements, moments) in &mut weights.trained {
+            let previous =
+                (self.trained.iter()).find(|(previous, ..)| previous.name == header.name);
+            if let (
+                Some((previous, Elements::Floats(source), previous_moments)),
+                Elements::Floats(target),
+            ) = (previous, elements)
+            {
+                copy_shared_elements((source, &previous.shape), (target, &header.shape));
+                *moments = previous_moments.reshape_tensor(&previous.shape, &header.shape);
+            }
+        }
+        Ok(weights)
     }
 
     /// Integers, such as counters, take their mean change without `optimizer`.
     pub(crate) fn apply_mean(&mut self, optimizer: &Optimizer, mean: &WeightedMean) {
-        for ((_, elements, moments), tensor) in self.0.iter_mut().zip(&mean.tensors) {
+        for ((_, elements, moments), tensor) in self.trained.iter_mut().zip(&mean.tensors) {
             match (elements, Elements::from_values(&tensor.values)) {
                 (Elements::Floats(weights), Elements::Floats(change)) => {
                     optimizer.apply_change(weights, moments, &change);
@@ -64,26 +105,36 @@ impl Weights {
     }
 
     pub(crate) fn clear_moments(&mut self) {
-        (self.0.iter_mut()).for_each(|(.., moments)| *moments = Moments::default());
+        (self.trained.iter_mut()).for_each(|(.., moments)| *moments = Moments::default());
     }
 
-    /// Returns `initial` with these weights, rounded to its types, and with `settings`.
-    pub(crate) fn build_model(
-        &self,
-        initial: &ModelFile,
-        settings: &str,
-    ) -> Result<ModelFile, LineageError> {
-        let mut tensors = initial.parse_tensors()?;
-        let mut trained = Vec::new();
-        for (name, elements, _) in &self.0 {
-            let index = (tensors.iter().position(|tensor| tensor.name == *name))
-                .expect("from_model has found it");
-            let raw = tensors.swap_remove(index);
-            let dtype = raw.dtype.parse().expect("from_model has converted it");
-            trained.push(Tensor::new(raw.name, raw.shape, elements.round_to(dtype)));
-        }
-        tensors.extend(trained.iter().map(RawTensor::from));
+    /// Returns the model with `settings`, and with each weight rounded to its tensor's type.
+    pub(crate) fn build_model(&self, settings: &str) -> Result<ModelFile, LineageError> {
+        let trained = Vec::from_iter(self.trained.iter().map(|(header, elements, _)| {
+            let dtype = header.dtype.parse().expect("from_model has converted it");
+            Tensor::new(&header.name, &header.shape[..], elements.round_to(dtype))
+        }));
+        let frozen = self.frozen.iter().map(|(header, elements)| {
+            let Header { name, dtype, shape } = header.clone();
+            RawTensor {
+                name,
+                dtype,
+                shape,
+                elements,
+            }
+        });
+        let tensors = trained.iter().map(RawTensor::from).chain(frozen);
         Ok(ModelFile::from_tensors(tensors, settings)?)
+    }
+}
+
+impl From<&RawTensor<'_>> for Header {
+    fn from(raw: &RawTensor<'_>) -> Self {
+        Self {
+            name: raw.name.clone(),
+            dtype: raw.dtype.clone(),
+            shape: raw.shape.clone(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 import logging
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,14 +27,17 @@ from onesum.errors import (
     UnavailableError,
     WaitTimeoutError,
 )
-from onesum.simulation import Simulation
+from onesum.simulation import SimulatedSchedule, Simulation
 
 _LOGGER = logging.getLogger(__name__)
 
-_MAX_LEAD_ROUND_COUNT = 64
+# The replicas describe this many rounds. A reshape can still change the schema of any later one.
+_MAX_LEAD_ROUND_COUNT = 8
 
 # A restore can drop an assignment, so the trainer reads the schedule again at this interval.
 _SCHEDULE_INTERVAL_SECONDS = 30.0
+
+_Model = Mapping[str, ArrayLike] | ModelFile
 
 
 class Trainer:
@@ -45,6 +48,10 @@ class Trainer:
     `published_dtype` unless it gets others.
     The mean of round N is first in the model of round N + `lead_round_count`. Each round's
     target and durations default to the task's.
+
+    When a reshape gives the task another schema, `initialize_model(schema)` returns an untrained
+    model for it. Each element whose tensor name and index already exist keeps its trained value.
+    Without that function, the new elements are zero.
     """
 
     def __init__(
@@ -53,7 +60,8 @@ class Trainer:
         schema: Schema,
         *,
         state_directory: str | os.PathLike[str],
-        initial_model: Mapping[str, ArrayLike] | ModelFile | None = None,
+        initial_model: _Model | None = None,
+        initialize_model: Callable[[Schema], _Model] | None = None,
         optimizer: Optimizer | None = None,
         settings: str | None = None,
         clipping: AdaptiveClipping | None = None,
@@ -76,7 +84,7 @@ class Trainer:
             client._check_schema(schema)
             trust = client.trust
         self._client, self._lead_round_count = client, lead_round_count
-        self._schema_digest = schema.digest
+        self._schema_digest, self._initialize_model = schema.digest, initialize_model
         self._round_plan = {
             "target_member_count": target_member_count,
             "duration_seconds": duration_seconds,
@@ -110,8 +118,7 @@ class Trainer:
     def iterate_steps(self, sum_count: int | None = None) -> Iterator[TrainingStep]:
         """Yields each round once it is recorded, until the model has `sum_count` sums.
 
-        It waits through an outage of any length, and logs each failure. At the first round to which
-        a reshape has given another schema, it raises `SchemaMismatchError`.
+        It waits through an outage of any length, and logs each failure.
         """
         while sum_count is None or self.sum_count < sum_count:
             round_count = self._lead_round_count
@@ -130,12 +137,36 @@ class Trainer:
                 _LOGGER.warning(message, step.round_number, step.skip_reason)
             yield step
 
-    def _has_own_schema(self, round_number: int) -> bool:
+    def _select_first_round(self, free_number: int) -> int:
+        """Returns the first round from `free_number` on that has the initial model's schema."""
         client = self._client
-        return (
-            isinstance(client, Simulation)
-            or client._get_schema_digest(round_number) == self._schema_digest
-        )
+        if isinstance(client, Simulation):
+            return free_number
+        for number in range(free_number, free_number + _MAX_LEAD_ROUND_COUNT + 1):
+            if client._get_schema_digest(number) == self._schema_digest:
+                if number > free_number:
+                    message = "onesum.Trainer waits for round %d, the first with its schema"
+                    _LOGGER.warning(message, number)
+                return number
+        return free_number
+
+    def _prepare_model(self, round_number: int) -> ModelFile:
+        """Returns the model to publish for a round, and records a reshape if that needs one."""
+        client = self._client
+        if isinstance(client, Simulation):
+            return self.published_model
+        schema = client.fetch_schema(round_number)
+        digest = client._get_schema_digest(round_number) if schema is None else schema.digest
+        model = None if digest is None else self._lineage.find_published_model(digest)
+        if model is not None:
+            return model
+        if schema is None:
+            raise SchemaMismatchError(f"the service has no schema for round {round_number}")
+        template = self._initialize_model(schema) if self._initialize_model else None
+        if isinstance(template, Mapping):
+            template = ModelFile(template)
+        _LOGGER.info("onesum.Trainer reshapes its model for round %d", round_number)
+        return self._lineage.record_reshape(schema, template)
 
     def _record_round(self, round_count: int) -> TrainingStep:
         """Gives the model to each of the next `round_count` rounds that has none, and awaits the first."""
@@ -145,23 +176,18 @@ class Trainer:
         schedule = client.fetch_schedule()
         if number is None:
             number = max(schedule.open_round_number, max(schedule.model_digests, default=0) + 1)
-            # A reshape takes effect up to eight rounds ahead. Another trainer has the rounds before.
-            coming_numbers = range(number, number + _MAX_LEAD_ROUND_COUNT)
-            number = next(filter(self._has_own_schema, coming_numbers), number)
+            number = self._select_first_round(number)
             self._lineage.record_start(number)
-        if not self._has_own_schema(number):
-            raise SchemaMismatchError(
-                f"round {number} has another schema; continue with a Trainer that has "
-                f"client.fetch_schema({number}), a new state_directory, and an initial_model "
-                "that is built from this trainer's model"
-            )
         if not isinstance(client, Simulation):
             self._published_files.restore_files(
                 client, schedule.open_round_number, schedule.model_digests
             )
-        for coming_number in range(max(number, schedule.open_round_number), number + round_count):
-            if coming_number not in schedule.model_digests and self._has_own_schema(coming_number):
-                model = self.published_model
+        end_number = number + round_count
+        if not isinstance(schedule, SimulatedSchedule):
+            end_number = min(end_number, schedule.pending_round_number + _MAX_LEAD_ROUND_COUNT)
+        for coming_number in range(max(number, schedule.open_round_number), end_number):
+            if coming_number not in schedule.model_digests:
+                model = self._prepare_model(coming_number)
                 if not isinstance(client, Simulation):
                     self._published_files.save_file(coming_number, model)
                 # The schedule may be out of date. The round's outcome names its model.

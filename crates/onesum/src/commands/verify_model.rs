@@ -78,6 +78,15 @@ fn print_report(report: &ModelReport, has_own_trust: bool) -> anyhow::Result<()>
             "rounds {first_round} to {last_round}: {optimizer}"
         ))?;
     }
+    for reshape in &report.reshapes {
+        let start = (reshape.first_round).map_or("after the last sum".into(), |round| {
+            format!("from round {round}")
+        });
+        print_line(format_args!(
+            "{start}: the schema {}, with {} new values that the trainer initialized, and {} removed",
+            reshape.schema_digest, reshape.added_count, reshape.removed_count
+        ))?;
+    }
     print_line(format_args!("aborted rounds: {}", report.aborted_count))?;
     for round in &report.gap_rounds {
         print_line(format_args!("a recovery's gap begins at round {round}"))?;

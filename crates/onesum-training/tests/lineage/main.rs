@@ -1,5 +1,7 @@
 //! Records lineages of rounds that a fixture certifies, and replays them as they are and after alterations.
 
+mod reshapes;
+
 use std::fs;
 
 use onesum_client::{Gap, verify_outcome};
@@ -79,16 +81,20 @@ fn read_values(model: &ModelFile, name: &str) -> Values<'static> {
 
 impl Run {
     fn new(optimizer: Optimizer) -> Self {
-        let (schema, directory) = (build_schema(), TempDir::new().unwrap());
+        let model = ModelFile::from_tensors(&list_initial_tensors(), "").unwrap();
+        Self::with_model(optimizer, build_schema(), &model)
+    }
+
+    fn with_model(optimizer: Optimizer, schema: Schema, model: &ModelFile) -> Self {
+        let directory = TempDir::new().unwrap();
         let fixture = Fixture::with_parameters(|parameters| {
             (parameters.dimension, parameters.value_type) =
                 (schema.dimension() as u32, schema.value_type());
             parameters.schema_digest = Some(schema.digest());
         });
-        let model = ModelFile::from_tensors(&list_initial_tensors(), "").unwrap();
         let trust = fixture.without_genesis().trust;
         let mut training =
-            Training::open(directory.path(), &schema, Some(&trust), Some(&model)).unwrap();
+            Training::open(directory.path(), &schema, Some(&trust), Some(model)).unwrap();
         training
             .record_configuration(optimizer, "rate = 1")
             .unwrap();
@@ -126,7 +132,6 @@ impl Run {
     /// Has the service publish the next round, which was trained on `model`.
     fn publish_round(&mut self, model: &ModelFile) -> (Outcome, Vec<u8>) {
         let number = self.training.next_round().unwrap();
-        let round = self.fixture.derive_round(number).with_model(model.digest());
         let change = [
             Tensor::new(
                 "weights",
@@ -137,9 +142,20 @@ impl Run {
             Tensor::new("half", [1], vec![f16::from_f32(0.3)]),
             Tensor::new("count", [], vec![2_i64]),
         ];
+        self.publish_change(&self.schema.clone(), &change, model)
+    }
+
+    fn publish_change(
+        &mut self,
+        schema: &Schema,
+        change: &[Tensor],
+        model: &ModelFile,
+    ) -> (Outcome, Vec<u8>) {
+        let number = self.training.next_round().unwrap();
+        let round = self.fixture.derive_round(number).with_model(model.digest());
         let device = self.fixture.derive_device(0);
-        let update = self.schema.encode(
-            &change,
+        let update = schema.encode(
+            change,
             1,
             device.signing_key(),
             Model::Digest(model.digest()),
