@@ -30,7 +30,7 @@ fn build_tensors(
 }
 
 /// The frozen tensor `letters` has `letters`.
-fn build_model(shapes: &[(&str, &[usize])], value: f32, letters: &[i32]) -> ModelFile {
+fn build_model(shapes: &[(&str, &[usize])], value: f32, letters: &[i64]) -> ModelFile {
     let mut tensors = build_tensors(shapes, |_, _| value);
     tensors.push(Tensor::new("letters", [letters.len()], letters));
     ModelFile::from_tensors(&tensors, "").unwrap()
@@ -129,7 +129,7 @@ fn weights_and_moments_keep_their_indexes_and_a_late_sum_of_the_old_schema_count
     run.train_shapes(&LARGE);
 
     let model = run.training.model();
-    assert_eq!(read_values(model, "letters"), vec![10, 20, 30].into());
+    assert_eq!(read_values(model, "letters"), vec![10_i64, 20, 30].into());
     for (tensor_index, (name, shape)) in LARGE.into_iter().enumerate() {
         let (old_shape, width) = (SMALL.get(tensor_index), shape[shape.len() - 1]);
         for (index, actual) in read_floats(model, name).into_iter().enumerate() {
@@ -242,7 +242,7 @@ fn new_values_are_zero_without_a_template() {
         [old_words, vec![0.0; 4]].concat()
     );
     assert_eq!(read_floats(&model, "bias"), [0.0; 2]);
-    assert_eq!(read_values(&model, "letters"), vec![10, 20].into());
+    assert_eq!(read_values(&model, "letters"), vec![10_i64, 20].into());
 }
 
 #[test]
