@@ -3,7 +3,8 @@
 
 use onesum_protocol::{
     Attestation, Certificate, Descriptor, Digest, Genesis, Hashable, Linked, Outcome, PublicKey,
-    Release, RoundKey, RoundNumber, RoundPublicKey, Signed, SigningKey, TaskId, TrustAnchor, Vote,
+    Release, RoundKey, RoundNumber, RoundPublicKey, Signed, SigningKey, TaskId, TaskRequest,
+    TaskSpec, TrustAnchor, Vote,
 };
 use zeroize::Zeroizing;
 
@@ -25,6 +26,9 @@ pub trait Host {
 
     /// Checks a proposed `outcome`, which is consistent with the decided `release`, against the task's limits.
     fn check_outcome(&self, outcome: &Outcome, release: Option<&Release>) -> Result<(), String>;
+
+    /// Checks that devices with the trust file accept `spec` as a later version of its task.
+    fn check_first_task_spec(&self, spec: &TaskSpec) -> Result<(), String>;
 
     /// Checks that `genesis` continues any state of an earlier release. `last_outcome` is unverified.
     fn check_genesis(
@@ -471,10 +475,13 @@ fn validate_command(
                 state.get_next_round(outcome.descriptor.task_id(), outcome.round())?;
             (host.check_outcome(outcome, release.flatten())).map_err(Refusal::InvalidPayload)
         }
-        Command::Join(_)
-        | Command::SetPolicy(_)
-        | Command::ChangeTask { .. }
-        | Command::DeleteTask(_) => Ok(()),
+        Command::ChangeTask { request, .. } => match &request.statement {
+            TaskRequest::Reshape { task_id, spec } if task_id.0 == state.roster.deployment_id => {
+                (host.check_first_task_spec(spec)).map_err(Refusal::InvalidPayload)
+            }
+            _ => Ok(()),
+        },
+        Command::Join(_) | Command::SetPolicy(_) | Command::DeleteTask(_) => Ok(()),
         Command::ChangeRoster(change) => {
             require_permit(host, state.propose_roster(&change.roster).digest())
         }

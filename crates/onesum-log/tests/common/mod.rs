@@ -244,6 +244,10 @@ impl Host for TestHost {
         .ok_or_else(|| "unjustified".to_owned())
     }
 
+    fn check_first_task_spec(&self, _: &onesum_protocol::TaskSpec) -> Result<(), String> {
+        Ok(())
+    }
+
     fn check_genesis(
         &self,
         genesis: &Genesis,

@@ -6,7 +6,9 @@ use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::{CommandError, TaskChangeError};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, Hashable, RoundNumber, TaskRequest, TaskSpec};
+use onesum_protocol::{
+    DESCRIPTOR_LOOKAHEAD, Digest, FIRST_TASK_NAME, Hashable, RoundNumber, TaskRequest, TaskSpec,
+};
 use onesum_quorum::testing::{TestReplicas, add_members, create_task};
 use onesum_quorum::{Quorum, QuorumError};
 
@@ -84,6 +86,38 @@ async fn task_is_created_published_reshaped_retired_and_deleted() {
     assert!(quorum.probe_replicas().await.iter().all(Result::is_err));
     assert!(first_quorum.change_task(&creation).await.is_err());
     abort_round(&first_quorum, &first_round).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_refuse_a_spec_that_the_first_task_s_devices_would_refuse() {
+    let enclave = TestReplicas::with_parameters(|parameters| parameters.min_member_count = 1_001);
+    let (quorum, task) = (enclave.connect(), &enclave.fixture.trust.task);
+    assert_all_vote(&quorum).await;
+    let policy = enclave.fixture.sign_delegation();
+    quorum.set_policy(&policy).await.unwrap();
+    let reshape_task = async |min_member_count| {
+        let spec = TaskSpec {
+            version: 2,
+            min_member_count,
+            ..TaskSpec::from_parameters(FIRST_TASK_NAME, task.parameters())
+        };
+        let request = TaskRequest::Reshape {
+            task_id: task.id(),
+            spec,
+        };
+        quorum
+            .change_task(&enclave.fixture.sign_task_request(request))
+            .await
+    };
+    let error = reshape_task(1_000).await.unwrap_err().to_string();
+    assert!(
+        error.contains("cannot weaken the min_member_count"),
+        "{error}"
+    );
+    assert_eq!(
+        reshape_task(1_002).await.unwrap().spec.min_member_count,
+        1_002
+    );
 }
 
 #[tokio::test(start_paused = true)]
