@@ -139,11 +139,18 @@ impl Task {
             .collect()
     }
 
-    /// Returns the one of the last two versions with the larger uploads. Only those can have a round
-    /// without an outcome.
+    /// Lists the last two versions. Only those can have a round without an outcome.
+    pub fn list_recent_versions(&self) -> impl Iterator<Item = &Self> {
+        self.list_variants().rev().take(2).map(|(_, task)| task)
+    }
+
+    /// Returns the one of [`Self::list_recent_versions`] with the larger uploads. The other may have the larger
+    /// proofs or sums.
     pub fn select_larger_version(&self) -> &Self {
-        let variants = self.list_variants().rev().take(2).map(|(_, task)| task);
-        (variants.max_by_key(|task| task.compute_upload_size(0))).unwrap_or(self)
+        (self
+            .list_recent_versions()
+            .max_by_key(|task| task.compute_upload_size(0)))
+        .unwrap_or(self)
     }
 
     /// Returns the task of `definition` with only that spec, for a caller that has it from the log. `self`

@@ -24,7 +24,6 @@ use crate::error::{AggregatorError, Result};
 
 pub(super) struct Certifier<'a> {
     pub pacing: &'a Pacing,
-    /// The version whose uploads are largest.
     pub task: &'a onesum_protocol::Task,
     pub quorum: &'a Quorum,
     pub view: &'a LedgerView,

@@ -47,11 +47,15 @@ pub const MAX_REPLY_BYTES: usize = 3 << 20;
 const MAX_ITEM_BYTES: usize = 4 << 10;
 
 /// Counts the uploads of `task` that fit one [`Request::SignBatch`]: 17 at 2,000,000 int32 values.
+/// The count holds for each version of `task` that can have an open round.
 pub fn count_max_uploads(task: &Task) -> usize {
     let seed_count = task.replica_set().replica_count();
     // The other replicas' envelopes are more than the entry, the header and a second envelope.
-    let prefix_size = task.compute_upload_size(seed_count) - task.layout().body_size();
-    (MAX_REQUEST_BYTES / prefix_size).min(MAX_BATCH_SIZE)
+    (task.list_recent_versions())
+        .map(|task| task.compute_upload_size(seed_count) - task.layout().body_size())
+        .fold(MAX_BATCH_SIZE, |count, prefix_size| {
+            count.min(MAX_REQUEST_BYTES / prefix_size)
+        })
 }
 
 /// Counts the batches with summed rows of `row_sums_size` bytes that fit one [`Request::AppendEntries`].

@@ -19,6 +19,25 @@ use rand::{RngExt, SeedableRng};
 
 use crate::common::*;
 
+/// The spec with the larger uploads can have the smaller proofs.
+#[test]
+fn a_full_batch_fits_a_request_before_and_after_a_reshape() {
+    let shapes = [(2_000_000, 32), (3_000_000, 8)];
+    let fixtures = shapes.map(|shape| {
+        Fixture::with_parameters(|parameters| (parameters.dimension, parameters.value_bits) = shape)
+    });
+    let [wide, narrow] = fixtures.each_ref().map(|fixture| &fixture.trust.task);
+    assert!(wide.compute_upload_size(4) > narrow.compute_upload_size(4));
+    assert!(count_max_uploads(wide) > count_max_uploads(narrow));
+    for (fixture, shape) in fixtures.iter().zip(shapes.into_iter().rev()) {
+        let reshaped = fixture.reshape_task(9, |spec| (spec.dimension, spec.value_bits) = shape);
+        assert_eq!(
+            count_max_uploads(&reshaped.trust.task),
+            count_max_uploads(narrow)
+        );
+    }
+}
+
 #[test]
 fn a_map_decodes_only_with_strictly_ascending_keys() {
     let task = FOUR.replicas[0].get_status().tasks[&FOUR.task_id()].clone();
