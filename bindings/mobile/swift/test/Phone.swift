@@ -1,7 +1,7 @@
 // The rest of an app around the sample of docs/mobile.md, which scripts/build-swift-test extracts.
 //
-// Usage: phone DIRECTORY WEIGHT foreground|background|check. It prints its verified result, and writes the mean.
-// With `check` it only runs the routine check of round 1, in the background session.
+// Usage: phone DIRECTORY WEIGHT foreground|background|check|task. It prints its verified result, and writes the mean.
+// With `check` it only runs the routine check of round 1, in the background session. With `task` it runs TaskPhone.swift.
 import Foundation
 import FoundationNetworking
 
@@ -11,6 +11,7 @@ let exampleCount = UInt32(CommandLine.arguments[2])!
 @main
 enum Phone {
     static func main() throws {
+        if CommandLine.arguments[3] == "task" { return try runTaskPhone() }
         let config = ParticipantConfig(
             directory: directory.appendingPathComponent("state").path,
             trustToml: try readText("trust.toml"),
@@ -80,8 +81,8 @@ func report(_ error: Error) {
     exit(1)
 }
 
-private func readText(_ name: String) throws -> String {
+func readText(_ name: String) throws -> String {
     try String(contentsOf: directory.appendingPathComponent(name), encoding: .utf8)
 }
 
-private func printLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n".utf8)) }
+func printLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n".utf8)) }
