@@ -91,7 +91,14 @@ async fn a_forged_witness_is_refused_and_halts_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_evidence_halts_every_node() {
-    let builders: [fn(&Fixture) -> Witness; 4] = [
+    let builders: [fn(&Fixture) -> Witness; 5] = [
+        // As long as eight links with 64 tasks.
+        |fixture| {
+            let recover = |fixture: Fixture, count| fixture.recover(None, count);
+            let witness = witness_chain((1..=50).fold(fixture.clone(), recover));
+            assert!(witness.to_bytes().len() > 52 << 10);
+            witness
+        },
         |fixture| witness_outcome(fixture, 1),
         witness_other_descriptor,
         |fixture| witness_chain(fixture.recover(None, 1)),
