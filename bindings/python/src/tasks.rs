@@ -82,6 +82,8 @@ pub(crate) fn parse_task_options(
             "selection_rate" => options.selection_rate = value.extract()?,
             "has_models" => options.has_models = value.extract()?,
             "round_seconds" => options.round_seconds = value.extract()?,
+            "target_member_count" => options.target_member_count = value.extract()?,
+            "max_round_seconds" => options.max_round_seconds = value.extract()?,
             "retained_rounds" => options.retained_rounds = value.extract()?,
             "arm" => {
                 options.arm = (value.extract::<Option<&str>>()?)

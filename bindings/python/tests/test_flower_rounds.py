@@ -49,7 +49,7 @@ class RecordingClient:
 
     def __init__(self, client: onesum.Client) -> None:
         self._client = client
-        self.trust, self.fetch_schedule = client.trust, client.fetch_schedule
+        self._check_schema, self.fetch_schedule = client._check_schema, client.fetch_schedule
 
     def submit(self, device: onesum.Device, update: onesum.EncodedUpdate, **options: Any) -> Any:
         self.mean = SCHEMA.decode_sum(update.values.astype(np.int64))

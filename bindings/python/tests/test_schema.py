@@ -1,6 +1,7 @@
 """Quantization without a round."""
 
 import pickle
+import subprocess
 import tracemalloc
 from collections.abc import Mapping
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from support import LAYOUTS, Array
 
 import onesum
+from onesum.__main__ import ONESUM_PATH
 
 TENSORS: dict[str, Array] = {
     "half": np.linspace(-1, 1, 6, dtype=np.float16).reshape(2, 3),
@@ -75,11 +77,13 @@ def test_rounding_does_not_depend_on_the_public_device_id(
 ) -> None:
     tensors = {"weight": np.full(1_000, 0.3)}
     schema = onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0, value_bits=4)
-    path, enroller = tmp_path / "device.json", onesum.Enroller(cluster.directory)
+    # A key has one id in a deployment.
+    path, other_directory = tmp_path / "device.json", tmp_path / "other"
+    subprocess.run([ONESUM_PATH, "init", other_directory], check=True, capture_output=True)
     public_key = onesum.Device.generate_key(path)
     first, second = (
         onesum.Device.install_credential(path, enroller.issue_credential(public_key))
-        for _ in range(2)
+        for enroller in map(onesum.Enroller, (cluster.directory, other_directory))
     )
     assert first.id != second.id
     np.testing.assert_array_equal(

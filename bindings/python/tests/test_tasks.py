@@ -186,12 +186,12 @@ def test_a_client_follows_new_keys_and_a_new_replica(
         )
         wait_until(start_new_replica)
         replacement.result()
-    assert cluster.trust_path.read_text() == first_trust
 
     with pytest.raises(onesum.CredentialError):
         client.submit(device, [3, 4])
     (new_device,) = cluster.enroll_devices(1)
-    receipt = connect_phone(cluster, "fr").submit(new_device, [3, 4])
+    new_client = onesum.Client(onesum.Trust.from_toml(first_trust), client.urls, task="fr")
+    receipt = new_client.submit(new_device, [3, 4])
     (first_key,) = {*tomllib.loads(first_trust)["receipt_keys"]}
     assert bytes.fromhex(first_key) not in bytes(receipt)
     cluster.close_round("fr")

@@ -107,6 +107,8 @@ class _TaskOptions(TypedDict, total=False):
     has_models: bool | None
     trainer_keys: Sequence[str] | None
     round_seconds: int | None
+    target_member_count: int | None
+    max_round_seconds: int | None
     retained_rounds: int | None
 
 @final

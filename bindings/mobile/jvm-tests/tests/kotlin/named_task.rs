@@ -81,7 +81,9 @@ fn phones_follow_a_named_task_through_new_keys_and_a_new_replica() {
     ] {
         run_command(command);
     }
-    (0..urls.len()).for_each(|index| drop(cluster.kill(&format!("aggregator-{index}")).unwrap()));
+    for index in 0..urls.len() {
+        cluster.kill(&format!("aggregator-{index}")).unwrap();
+    }
     start_nodes(&mut cluster);
     let mut replacement = spawn_command("replace-replica task 0");
     wait_until("the replica is replaced", || {
