@@ -1,6 +1,7 @@
 """Checks tasks.json against the specification."""
 
 import json
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -30,7 +31,7 @@ def audit_case(case: Case, directory: Path, task_name: str) -> None:
 @pytest.mark.parametrize("case", TASKS["results"], ids=get_name)
 def test_result(case: Case, tmp_path: Path) -> None:
     checks = [
-        find_failing_check(lambda name=name: audit_case(case, tmp_path, name))
+        find_failing_check(partial(audit_case, case, tmp_path, name))
         for name in ("default", "de", "fr")
     ]
     assert {*checks} - {"task_name"} == {case["failing_step"]}

@@ -1,6 +1,7 @@
 """Named tasks, for devices that hold only the first trust file."""
 
 import pickle
+import socket
 import subprocess
 import sys
 import time
@@ -8,6 +9,7 @@ import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -197,3 +199,22 @@ def test_a_client_follows_new_keys_and_a_new_replica(
     cluster.close_round("fr")
     for one in (earlier_receipt, receipt):
         assert client.fetch_result(one.round_number, receipt=one).is_receipt_included
+
+
+def test_a_device_enrols_with_the_enrolment_server(tmp_path: Path) -> None:
+    directory, path = tmp_path / "task", tmp_path / "device.json"
+    run_command(ONESUM_PATH, "init", directory)
+    config_path = directory / "enrolment-0" / "config.toml"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    config = config_path.read_text()
+    config_path.write_text(config.replace(tomllib.loads(config)["server"]["listen"], address))
+    enroll = partial(onesum.Device.enroll, path, directory / "trust.toml", f"http://{address}")
+    token = (directory / "authority" / "enrolment.token").read_text().strip()
+    with subprocess.Popen([ONESUM_PATH, "enrolment-server", "--config", config_path]) as server:
+        try:
+            with pytest.raises(onesum.RefusedError, match="token"):
+                enroll(token="wrong")
+            assert enroll(token=token).id == enroll().id == onesum.Device(path).id
+        finally:
+            server.kill()
