@@ -40,3 +40,8 @@ The client used to refuse it without a request. It cannot know that the task was
 ## Minimum separation
 
 It counts certified rounds, not time, because a device trusts no clock and an accountant counts rounds. It applies per task, since tasks have unrelated round numbers. The privacy budget is what binds across tasks.
+
+## Measured
+
+Through Python against one local aggregator, the best of 20 calls on a loaded host: finding a task takes 0.1 ms, with 2 values or with 2,000,000, and listing 32 tasks 1.7 ms.
+A device file with an upload in one task has 3.6 kB, and with one in each of 30 tasks 47 kB. Fetching the open round for it takes 1.0 and 2.1 ms.
