@@ -42,6 +42,16 @@ A Merkle root would be constant in size, but each proof would need every record,
 The largest summary has 8 kB, and 64 of them from four peers exceed a replica's request limit of 2 MiB. A created task's mark omits the revoke commands and the map, and fits 5,120 bytes.
 That also spares 63 marks a swap after each revocation, and removes a mismatch for which `activate` had no remedy.
 
+## Times
+
+One run of each, in seconds, with the development build and the local backend on four cores of a heavily loaded host. The tasks had 100 values and no members.
+
+| Created tasks | `task create` | `task list` | `backup` | `repair` |
+|---|--:|--:|--:|--:|
+| 1 | 0.26 | 0.09 | 0.20 | 0.13 |
+| 50 active | 0.25 | 0.08 | 3.1 | 0.84 |
+| 50 ended, with eight outcomes each | | 0.08 | 6.0 | 0.48 |
+
 ## Wrong guesses
 
 - Refusing a replay at once seemed right. A client whose reply was lost then looked for its effect in a catalogue that lagged, signed again, and failed on its own task's name. A refusal now waits for the record.
