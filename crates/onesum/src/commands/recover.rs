@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use onesum_cluster::layout::RECOVERY_FILE;
 use onesum_cluster::{Deployment, RecoveryOptions, permit_link};
-use onesum_protocol::{LinkKind, LinkProposal, get_round_range};
+use onesum_protocol::{LinkKind, LinkProposal, Roster, get_round_range};
 
 use super::backup::print_restore_report;
 use crate::output::print_line;
@@ -125,13 +125,26 @@ pub fn request_permits(path: &Path) {
 
 fn describe_proposal(proposal: &LinkProposal) -> String {
     if proposal.kind == LinkKind::RosterChange {
-        let roster = &proposal.roster;
+        // A new field must be shown too, since the permit covers it.
+        let Roster {
+            deployment_id: _,
+            authorities,
+            platform_keys,
+            enrolment_keys,
+            delegated_enrolment_keys,
+            measurements,
+        } = &proposal.roster;
+        let delegated_keys = Vec::from_iter(
+            (delegated_enrolment_keys.iter())
+                .map(|one| format!("{}, until Unix time {}", one.key, one.expires_at)),
+        );
         return [
             "The replica may now vote for this roster:".to_owned(),
-            format_values("platform keys", &roster.platform_keys),
-            format_values("owner keys", &roster.authorities.owner_keys),
-            format_values("enrolment keys", &roster.enrolment_keys),
-            format_values("binaries", &roster.measurements),
+            format_values("platform keys", platform_keys),
+            format_values("owner keys", &authorities.owner_keys),
+            format_values("enrolment keys", enrolment_keys),
+            format_values("enrolment servers' keys", &delegated_keys),
+            format_values("binaries", measurements),
         ]
         .join("\n");
     }
@@ -143,6 +156,8 @@ fn describe_proposal(proposal: &LinkProposal) -> String {
 }
 
 fn format_values(label: &str, values: &[impl ToString]) -> String {
-    let values = Vec::from_iter(values.iter().map(ToString::to_string));
-    format!("{label}:\n  {}", values.join("\n  "))
+    let lines = values
+        .iter()
+        .map(|value| format!("\n  {}", value.to_string()));
+    format!("{label}:{}", String::from_iter(lines))
 }
