@@ -104,6 +104,10 @@ pub(crate) enum Unready {
         "the task is halted: the enclave replicas lack or contradict a certificate from a device, a backup, a store or the ledger, or lack a device's receipt, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,
+    #[error(
+        "the policy has retired the aggregator's receipt key, so devices refuse it; give it the active receipt.key, and restart it"
+    )]
+    ReceiptKeyRetired,
     #[error("the enclave has not announced the open round")]
     NotAnnounced,
     #[error("the task is retired, and takes no more uploads; its results remain available")]

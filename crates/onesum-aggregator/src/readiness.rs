@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_protocol::{PublicKey, ReceiptKey};
 use onesum_quorum::ReplicaError;
 use onesum_state::ledger::{Head, LedgerView};
 
@@ -23,6 +24,7 @@ const MAX_WRITE_OUTAGE: Duration = MAX_VIEW_AGE;
 pub(crate) struct Readiness {
     /// Whether the task has ended, so that no job but the follower runs.
     pub is_read_only: bool,
+    pub receipt_key: PublicKey,
     pub lifecycle: Arc<Lifecycle>,
     pub view: Arc<LedgerView>,
     pub commit_progress: Arc<CommitProgress>,
@@ -70,7 +72,16 @@ impl Readiness {
     }
 
     /// Like [`Self::check_readiness`], but a retired task counts as ready, since it serves its results.
+    /// A retired receipt key fails only this check, so that a device that asks gets `untrusted_receipt_key`.
     pub fn check_health(&self) -> Result<(), Unready> {
+        let is_retired =
+            |one: &ReceiptKey| one.key == self.receipt_key && one.last_rounds.is_some();
+        if let Some(head) = self.view.head()
+            && let Some(policy) = head.trust.policy()
+            && policy.receipt_keys.iter().any(is_retired)
+        {
+            return Err(Unready::ReceiptKeyRetired);
+        }
         match self.check_readiness() {
             Err(Unready::Retired) => Ok(()),
             result => result,

@@ -487,6 +487,7 @@ impl TaskRuntime {
         let staging = self.task.staging.clone();
         Arc::new(Readiness {
             is_read_only: self.task.is_read_only,
+            receipt_key: self.node.settings.receipt_key.public_key(),
             lifecycle: self.lifecycle.clone(),
             view: self.view.clone(),
             commit_progress: self.commit_progress.clone(),

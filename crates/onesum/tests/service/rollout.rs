@@ -98,7 +98,7 @@ async fn receipt_key_changes_during_a_round_for_devices_with_their_first_trust_f
         workspace.expect_success(&format!("verify {bundle} {options}"));
     }
 
-    // An aggregator with the retired key gets no upload in the next round.
+    // An aggregator with the retired key gets no upload in the next round, and leaves the load balancer.
     workspace.write_file("task/aggregator-0/receipt.key", old_key);
     service.restart_in_turn(&AGGREGATORS[..1]).await;
     let (round, client) = (
@@ -116,6 +116,11 @@ async fn receipt_key_changes_during_a_round_for_devices_with_their_first_trust_f
         error.code(),
         Some(ErrorCode::UntrustedReceiptKey),
         "{error}"
+    );
+    let readiness = service.fetch_text("readyz").await;
+    assert!(
+        readiness.contains("has retired the aggregator's receipt key"),
+        "{readiness}"
     );
     let receipt = client.fetch_receipt(round.number(), phone.upload.ticket.entry.device_id());
     assert_eq!(receipt.await.unwrap(), None);
