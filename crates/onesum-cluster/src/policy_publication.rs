@@ -110,10 +110,21 @@ impl Deployment {
             return Ok(failures);
         };
         let version = chain.policy().map_or(0, |signed| signed.policy.version);
+        let revoked =
+            (chain.policy()).map_or(&[][..], |signed| &signed.policy.revoked_certificates);
+        let listing = self.list_refused_nodes(self.spec.topology.select_nodes(Role::Etcd), revoked);
+        let revoked_names = listing.await?;
         let (mut members, deadline) = (Vec::new(), Instant::now() + ETCD_TIMEOUT);
         for member in self.spec.topology.select_nodes(Role::Etcd) {
+            let node = self.spec.describe_node(member)?;
+            // Its peers refuse such a member, so it cannot write an acknowledgement.
+            if revoked_names.contains(&node.name) {
+                let error = format!("{} needs its new certificate", node.name);
+                failures.insert(node.url, error);
+                continue;
+            }
             let is_running = is_listening((member.host.address.as_str(), member.port)).await;
-            members.push((self.spec.describe_node(member)?, is_running));
+            members.push((node, is_running));
         }
         let delivery = inbox.put_chain(&self.trust, chain).await;
         for (member, is_running) in members {

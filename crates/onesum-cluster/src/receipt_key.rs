@@ -52,7 +52,7 @@ impl Deployment {
         let key = key
             .transpose()?
             .filter(|key| self.trust.receipt_keys.contains(&key.public_key()))
-            .ok_or_else(|| ClusterError::NotStaged("a new receipt key".into()))?;
+            .ok_or(ClusterError::NoStagedReceiptKey)?;
         let paths = self.list_node_paths(Role::Aggregator, layout::RECEIPT_KEY_FILE);
         replace_files(&paths, &key.to_file_bytes(), Mode::Secret)?;
         let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
