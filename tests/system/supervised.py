@@ -12,12 +12,10 @@ from deployment import BINARY, TIMEOUT_SECONDS, Deployment, wait_until
 
 
 class SupervisedDeployment(Deployment):
-    """Devices keep the trust file of `init`, whatever later commands write."""
+    """Devices keep the trust file of the first start, whatever later commands write."""
 
     def __init__(self, *init_options, **options):
         super().__init__(*init_options, **options)
-        self.trust_path = self.root / "first-trust.toml"
-        shutil.copy(self.directory / "trust.toml", self.trust_path)
         self.supervisors = {}
 
     def start_host(self, directory):
@@ -33,6 +31,9 @@ class SupervisedDeployment(Deployment):
         for directory in self.host_directories:
             self.start_host(directory)
         self.wait_until_ready()
+        if len(self.host_directories) > 1:
+            self.run_change("pin-genesis")
+        self.trust_path = shutil.copy(self.trust_path, self.root / "first-trust.toml")
         return self
 
     def get_pid(self, name):
@@ -53,25 +54,19 @@ class SupervisedDeployment(Deployment):
             self.wait_until_healthy()
 
     def deliver_files(self):
-        """Moves what commands have written under `hosts/` to the hosts, and starts each new host."""
+        """Updates each host for which a command has written files, and starts it if it is new."""
         for source in sorted(self.directory.glob("hosts/*")):
             host = self.root / source.name
-            if not host.exists():
-                self.host_directories.append(source.rename(host))
+            self.run("update-host", self.directory, host.name, "--", BINARY, "apply-update", host)
+            if host not in self.host_directories:
+                self.host_directories.append(host)
                 self.start_host(host)
-                continue
-            for path in sorted(path for path in source.rglob("*") if path.is_file()):
-                target = host / path.relative_to(source)
-                target.parent.mkdir(parents=True, exist_ok=True)
-                if path.name == "nodes.toml":
-                    tables = path.read_text().partition("[[node]]")[1:]
-                    target.write_text(target.read_text() + "\n" + "".join(tables))
-                    path.unlink()
-                else:
-                    path.rename(target)
 
     def run_change(self, command, *arguments):
-        """Runs a command on the authority's directory, and takes each step that it asks for."""
+        """Runs a command on the authority's directory, and takes each step that it asks for.
+
+        Returns its output, with that of the permits.
+        """
         print(time.strftime("%T"), "onesum", command, *arguments)
         process = subprocess.Popen(
             ["timeout", str(2 * TIMEOUT_SECONDS), BINARY, *command.split(), self.directory]
@@ -84,24 +79,11 @@ class SupervisedDeployment(Deployment):
         for line in process.stdout:
             print(" ", line, end="")
             output += line
-            if line.startswith(("Added ", "Move ")):
+            if line.startswith(("Added ", "Move ", "Run `onesum update-host`")):
                 self.deliver_files()
             if match := re.match(r"Copy (\S+) to each replica's host", line):
                 for name in self.list_names("enclave"):
-                    self.run("permit", match[1], "--config", self.get_config(name))
+                    output += self.run("permit", match[1], "--config", self.get_config(name))
         assert process.wait() == 0, output
         self.deliver_files()
         return output
-
-    def wait_until_healthy(self):
-        """Waits until every aggregator sees every replica, store and etcd member as healthy."""
-
-        def list_errors(index):
-            code, body = self.fetch_path("/v1/status", index)
-            status = json.loads(body) if code == 200 else {"replicas": [{"error": body}]}
-            lists = [status.get(key) or [] for key in ("replicas", "stores", "ledger_members")]
-            return [node for nodes in lists for node in nodes if node["error"]]
-
-        self.wait_until_ready()
-        for index in range(len(self.urls)):
-            wait_until(lambda: not list_errors(index), lambda: f"no {list_errors(index)}")

@@ -118,20 +118,6 @@ class ZonedDeployment(Deployment):
         self.run_admin("set-store", store, "--format", index=index)
         self.run_admin("repair", index=index)
 
-    def wait_until_healthy(self):
-        """Waits until every aggregator sees every replica, store and etcd member as healthy."""
-
-        def list_errors(index):
-            code, body = self.fetch_path("/v1/status", index)
-            status = json.loads(body) if code == 200 else {}
-            lists = [status.get(key) for key in ("replicas", "stores", "ledger_members")]
-            nodes = [node for nodes in lists for node in nodes or [{"error": body}]]
-            return [node for node in nodes if node["error"]]
-
-        self.wait_until_ready()
-        for index in range(len(self.urls)):
-            wait_until(lambda: not list_errors(index), lambda: f"no {list_errors(index)}")
-
     # Rounds
 
     def fill_round_during(self, fault):
