@@ -118,6 +118,10 @@ async fn a_task_is_created_and_retired_through_kills_and_keeps_its_results() {
     let error = service.build_client().fetch_open_round().await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::TaskRetired));
     service.workspace.expect_success("rotate-owner-keys task");
+    // A replica that joins needs no seeds of the ended task.
+    service.erase_replicas(&["enclave-1"]);
+    service.start_nodes().await;
+    service.wait_for_members(2).await;
     let cohort = service.fill_task_round(&successor, 1, FLOOR).await;
     service.run_operator_command("close 1 --task de");
     cohort.assert_published(&successor).await;
