@@ -73,7 +73,7 @@ pub enum ClusterError {
         "no new receipt key is staged; if --activate has already run, restart the aggregators and pass --retire; otherwise run this command without --activate first"
     )]
     NoStagedReceiptKey,
-    #[error("no new TLS authority is in use; run this command without --retire first")]
+    #[error("--retire needs a new TLS authority; run this command without --retire first")]
     NoNewTlsAuthority,
     #[error(
         "these nodes still have a certificate from the old authority: {0}; copy their new files to their hosts"
