@@ -58,9 +58,10 @@ impl Trust {
         match latest.filter(|latest| !latest.is_first_task() || latest.spec.version > 1) {
             Some(latest) => latest.spec.clone(),
             None => TaskSpec {
-                trainer_keys: (self.has_models == Some(true))
-                    .then(|| self.trainer_keys.clone())
-                    .unwrap_or_default(),
+                trainer_keys: match self.has_models {
+                    Some(true) => self.trainer_keys.clone(),
+                    _ => Vec::new(),
+                },
                 ..TaskSpec::from_parameters(FIRST_TASK_NAME, self.task.to_file_task().parameters())
             },
         }

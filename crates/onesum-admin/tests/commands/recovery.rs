@@ -146,7 +146,7 @@ async fn a_recovery_from_an_old_state_keeps_every_known_roster_change_and_policy
         };
         if is_witnessed {
             let witness = Witness {
-                epochs: std::mem::replace(&mut records.chain, EpochChain::default()),
+                epochs: std::mem::take(&mut records.chain),
                 ..Witness::default()
             };
             let halt = Transaction::new().put(keys::ROLLBACK, witness.to_bytes());

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::scheduler::POLL_INTERVAL;
+/// The interval between two observations. They read the view, not the ledger.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Idle tasks renew their clocks at every this many ticks.
 const RENEWAL_TICK_COUNT: u128 = 5;

@@ -12,10 +12,11 @@ use tokio::time::sleep;
 const GROUPING_DELAY: Duration = Duration::from_millis(5);
 
 type CommitResult = Result<CommitStatus, LedgerError>;
+type WaitingCommit = (Transaction, oneshot::Sender<CommitResult>);
 
 /// The group that has not been sent yet.
 #[derive(Default)]
-pub(super) struct GroupedCommits(Arc<Mutex<Vec<(Transaction, oneshot::Sender<CommitResult>)>>>);
+pub(super) struct GroupedCommits(Arc<Mutex<Vec<WaitingCommit>>>);
 
 impl GroupedCommits {
     /// Like [`Ledger::commit`]. No other caller may write a key of `transaction`.

@@ -68,7 +68,7 @@ async fn devices_enrol_through_a_kill_and_keep_their_ids_through_every_change_of
         (service.workspace).expect_success(&format!("{command} --token-file {TOKEN_PATH}"));
 
     let token = service.workspace.read_text(TOKEN_PATH);
-    let paths = (0..40).map(|index| service.workspace.resolve(&format!("{index}.json")));
+    let paths = (0..40).map(|index| service.workspace.resolve(format!("{index}.json")));
     let paths = Vec::from_iter(paths);
     let enrolments = stream::iter(&paths).map(|path| {
         let (urls, token) = (vec![url.clone()], Some(token.clone()));
