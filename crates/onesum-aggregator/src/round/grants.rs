@@ -83,7 +83,9 @@ impl Grants {
                 (self.grant_count / ADVANCE_DIVISOR).min(free_count / (FREE_DIVISOR * node_count));
             share.grant_count += advance.max(request.waiting_count).clamp(1, free_count);
         }
-        let max_sample_lag = offer.cohort.compute_quota() / (ADVANCE_DIVISOR * node_count);
+        // A write delays every request that waits, so a queue makes those for the sample rarer.
+        let max_sample_lag = offer.cohort.compute_quota() / (ADVANCE_DIVISOR * node_count)
+            * request.waiting_count.min(ADVANCE_DIVISOR);
         if share != stored || self.sample_count > stored.sample_count + max_sample_lag {
             return GrantDecision::Write(self.build_record(head, offer, share));
         }

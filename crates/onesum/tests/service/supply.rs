@@ -7,6 +7,7 @@ use std::time::Duration;
 use onesum_client::{CheckIn, CheckInOptions, Client, MemoryDevice, SubmitOptions, Wait};
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::{Device, RoundNumber};
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,6 +19,9 @@ const TARGET: u32 = 1_100;
 const COMPLETION_RATE: f64 = 0.8;
 const TICKS_PER_ROUND: u32 = 100;
 
+/// The durations of the check-ins since the last report.
+static CHECK_IN_TIMES: Mutex<Vec<Duration>> = Mutex::new(Vec::new());
+
 /// Checks in once, and returns the round in which the device has uploaded.
 async fn run_phone(client: Client, device: Device, dimension: usize) -> Option<RoundNumber> {
     let device = Arc::new(MemoryDevice::new(device));
@@ -25,8 +29,10 @@ async fn run_phone(client: Client, device: Device, dimension: usize) -> Option<R
         training_time: Duration::from_secs(4),
         ..CheckInOptions::default()
     };
-    let CheckIn::Selected(selection) = client.check_in(device.clone(), &options).await.unwrap()
-    else {
+    let start = Instant::now();
+    let check_in = client.check_in(device.clone(), &options).await.unwrap();
+    CHECK_IN_TIMES.lock().push(start.elapsed());
+    let CheckIn::Selected(selection) = check_in else {
         return None;
     };
     if !rand::random_bool(COMPLETION_RATE) {
@@ -63,6 +69,15 @@ async fn through_a_fourfold_swing_and_a_crash_no_round_aborts_and_no_device_is_s
         let phase = TAU * f64::from(tick_index) / f64::from(tick_count);
         for device in service.enroll_devices((40.0 + 24.0 * phase.cos()).round() as usize) {
             phones.spawn(run_phone(client.clone(), device, dimension));
+        }
+        if (tick_index + 1) % TICKS_PER_ROUND == 0 {
+            let mut times = std::mem::take(&mut *CHECK_IN_TIMES.lock());
+            times.sort();
+            let (median, longest) = (times.get(times.len() / 2), times.last());
+            println!(
+                "{} check-ins: median {median:?}, longest {longest:?}",
+                times.len()
+            );
         }
         if tick_index == tick_count / 3 {
             service.kill_nodes(&AGGREGATORS[..1]);
