@@ -20,3 +20,15 @@ The first version stopped at F. A second lineage then lost the optimizer's momen
 - A trainer chooses the new values, as it chooses the initial model. `verify-model` counts them.
 - While a reshape is pending, each step builds and hashes two models.
 - A `Simulation` has one schema.
+
+## Reshapes under faults
+
+The simulation now reshapes the task in seeds from 1750 on. Its first 200 seeds found two false errors.
+
+| Symptom | Cause |
+|---|---|
+| A reshape that had succeeded was reported as replayed | After a lost reply, the aggregator refused the repetition before the catalogue showed its effect |
+| An update for a named round was refused for its dimension | The client asked once for later specs, and took an outage for their absence. It now retries. Without a named round it still fails at once, so that a wrong input needs no connection |
+
+Reading found two more. A batch was sized by the spec with the larger uploads, but 3,000,000 values of 8 bits have smaller uploads and larger proofs than 2,000,000 of 32 bits, so 16 fit a request instead of 18.
+And only aggregators compared a reshape of the first task with its trust file.

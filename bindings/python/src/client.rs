@@ -684,7 +684,9 @@ impl Client {
             })
         };
         match check_specs() {
-            Err(_) if block_on(py, async { PyResult::Ok(client.refresh_specs().await) })? => {
+            Err(_) => {
+                // Another thread may have fetched the specs since the check.
+                block_on(py, async { PyResult::Ok(client.refresh_specs().await) })?;
                 check_specs()
             }
             result => result,

@@ -46,14 +46,15 @@ impl Client {
     /// calls do so when a certificate or a check-in names an unknown spec.
     pub async fn refresh_specs(&self) -> bool {
         let known = self.get_latest_trust();
-        let path = build_entry_path(&known.task.id().to_string());
-        let aggregators = self
-            .aggregators
-            .without_retries()
-            .with_max_reply_bytes(MAX_CATALOGUE_BYTES);
-        let parse = |status, body: &[u8]| self.latest_trust.apply_entry_reply(status, body);
-        aggregators.fetch(&path, parse).await.is_ok()
+        (self.fetch_specs(self.aggregators.without_retries()).await).is_ok()
             && self.get_latest_trust().task.versions() != known.task.versions()
+    }
+
+    pub(crate) async fn fetch_specs(&self, aggregators: Aggregators) -> Result<(), ClientError> {
+        let path = build_entry_path(&self.trust.task.id().to_string());
+        let parse = |status, body: &[u8]| self.latest_trust.apply_entry_reply(status, body);
+        let aggregators = aggregators.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
+        aggregators.fetch(&path, parse).await.map(drop)
     }
 
     /// Returns the schema of `spec`, which is a round's [`task`](onesum_protocol::Round::task). It is `None` if the

@@ -109,9 +109,17 @@ impl Client {
             })
         };
         let checked = match check_specs().await {
-            Err(ClientError::Update(_) | ClientError::ForeignSchema)
-                if self.refresh_specs().await =>
-            {
+            Err(ClientError::Update(_) | ClientError::ForeignSchema) => {
+                // A caller that names a round has reached the service, so an outage does not make its
+                // update invalid. Any other gets its error without a connection.
+                if options.round.is_none() {
+                    self.refresh_specs().await;
+                } else if let Err(error) = self.fetch_specs(self.aggregators.clone()).await
+                    && error.code() != Some(ErrorCode::NotFound)
+                {
+                    return Err(error);
+                }
+                // Another call on this client may also have fetched the specs since the check.
                 check_specs().await
             }
             result => result,

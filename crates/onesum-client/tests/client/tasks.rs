@@ -47,6 +47,29 @@ async fn submit(
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_outage_does_not_make_an_update_of_a_later_spec_invalid() {
+    let (first, directory) = (Mock::new(1), TempDir::new().unwrap());
+    let deployment = Deployment::new([&first]);
+    let (client, device) = (
+        deployment.build_client(),
+        create_device_file(&first, &directory),
+    );
+    let mock = reshape_task(&first, 1, |spec| spec.dimension = 3);
+    deployment.tasks.lock()[0] = mock.clone();
+    mock.inject_times(
+        "/catalogue/",
+        3,
+        Fault::Reject(ErrorCode::Unavailable, None),
+    );
+    let options = SubmitOptions {
+        round: Some(RoundNumber::FIRST),
+        ..SubmitOptions::default()
+    };
+    (client.submit(device, vec![2; 3], &options).await).unwrap();
+    assert_eq!(mock.count_requests("/catalogue"), 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_device_follows_the_reshape_of_a_created_task_and_of_the_first() {
     for (index, name) in [(0, "default"), (1, "de")] {
         let (first, directory) = (Mock::new(1), TempDir::new().unwrap());
