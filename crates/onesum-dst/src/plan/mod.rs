@@ -52,6 +52,13 @@ const BURSTS_PER_SEED: Range<usize> = 1..3;
 /// No extension of a round under the floor starts after this, or after two durations if that is later.
 const LAST_EXTENSION_START: Duration = Duration::from_secs(60);
 
+/// The service extends a round under the floor by at most this many durations.
+const MAX_EXTENSION_COUNT: u32 = 9;
+/// It grants one for each this many members: twice their rate then reaches the floor in the longest round.
+const MEMBERS_PER_EXTENSION: u32 = MIN_MEMBER_COUNT / (2 * (MAX_EXTENSION_COUNT + 1));
+/// Bounds the phones that no plan lists, such as the one that gets a receipt after the faults.
+const MAX_UNPLANNED_PHONE_COUNT: u32 = 8;
+
 /// The deployment and the prefix of a group.
 #[derive(Clone, Copy, Debug)]
 pub struct GroupPlan {
@@ -280,6 +287,14 @@ impl Trigger {
 }
 
 impl SeedPlan {
+    /// Returns the longest time by which this seed's members can extend a round that is under the floor.
+    pub fn compute_extension_time(&self, group: GroupPlan) -> Duration {
+        let initial_count =
+            u32::from(group.has_prefix) * (group.initial_member_count % MIN_MEMBER_COUNT);
+        let member_count = initial_count + self.phones.len() as u32 + MAX_UNPLANNED_PHONE_COUNT;
+        group.round_duration * MAX_EXTENSION_COUNT.min(member_count / MEMBERS_PER_EXTENSION)
+    }
+
     pub fn draw(group: GroupPlan, seed: u64) -> Self {
         let mut rng = derive_rng(seed, "seed plan", &[]);
         let script_weight = u32::from(group.has_operator_scripts);

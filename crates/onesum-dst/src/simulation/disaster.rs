@@ -43,7 +43,9 @@ impl Simulation {
                 revert
             };
             let step = "the disaster to halt the task";
-            let halt = apply_timeout(step, compute_halt_timeout(disaster), halt);
+            let limit =
+                compute_halt_timeout(disaster) + plan.compute_extension_time(self.cluster.plan);
+            let halt = apply_timeout(step, limit, halt);
             let mut halt = pin!(self.run_observed(halt));
             tokio::select! {
                 result = &mut halt => result,

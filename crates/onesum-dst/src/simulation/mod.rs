@@ -141,7 +141,7 @@ impl Simulation {
             self.cluster.history.record_failure(error);
             RoundNumber(self.cluster.get_first_round().0 - 1)
         });
-        self.check_timeline(plan.profile);
+        self.check_timeline(plan);
         self.stop_aggregators().await;
         self.check_history(last_round);
     }
@@ -192,7 +192,7 @@ impl Simulation {
             () = &mut clients => faults.await?,
         }
         let step = "the phones and the trainer to finish";
-        apply_timeout(step, self.get_round_timeout(), clients).await?;
+        apply_timeout(step, self.get_round_timeout(plan), clients).await?;
 
         let last_round = (self.phones.find_last_round()).expect("a phone has a receipt");
         apply_timeout(
@@ -233,7 +233,7 @@ impl Simulation {
         let faults = join_all(plan.faults.iter().map(|fault| injector.run_fault(fault)));
         apply_timeout(
             "the main round to close and the replicas to catch up",
-            FAULT_PHASE_TIMEOUT,
+            FAULT_PHASE_TIMEOUT + plan.compute_extension_time(self.cluster.plan),
             faults,
         )
         .await?;
@@ -250,7 +250,7 @@ impl Simulation {
         let step = format!("round {round} to close");
         apply_timeout(
             &step,
-            self.get_round_timeout(),
+            self.get_round_timeout(plan),
             self.cluster.wait_for_close(round),
         )
         .await
@@ -262,9 +262,11 @@ impl Simulation {
         }
     }
 
-    fn get_round_timeout(&self) -> Duration {
+    fn get_round_timeout(&self, plan: &SeedPlan) -> Duration {
         let close_count = self.cluster.early_close_count.load(Ordering::Relaxed);
-        self.cluster.plan.get_max_intake_time_after(close_count) + RECOVERY_TIMEOUT
+        self.cluster.plan.get_max_intake_time_after(close_count)
+            + plan.compute_extension_time(self.cluster.plan)
+            + RECOVERY_TIMEOUT
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::Simulation;
 use super::seal_checker::SealChecker;
 use crate::network::{HostFault, Rule};
-use crate::plan::Profile;
+use crate::plan::{Profile, SeedPlan};
 use crate::trace;
 
 /// The time beyond its intake time for which a round may be open: for a lease takeover and the flush.
@@ -26,13 +26,14 @@ impl Simulation {
         sleep(Duration::from_millis(1)).await;
     }
 
-    pub(super) fn check_timeline(&self, profile: Profile) {
+    pub(super) fn check_timeline(&self, seed_plan: &SeedPlan) {
         let (plan, timeline) = (self.cluster.plan, self.cluster.timeline.lock());
         let mut failures = timeline.list_early_closes(plan.round_duration);
-        if profile == Profile::CrashLoop {
-            failures.extend(
-                timeline.list_late_closes(plan.get_max_intake_time() + CLOSE_SLACK, Instant::now()),
-            );
+        if seed_plan.profile == Profile::CrashLoop {
+            failures.extend(timeline.list_late_closes(
+                plan.get_max_intake_time() + seed_plan.compute_extension_time(plan) + CLOSE_SLACK,
+                Instant::now(),
+            ));
         }
         (failures.iter()).for_each(|failure| self.cluster.history.record_failure(failure));
     }
