@@ -3,7 +3,7 @@
 use onesum_admin::{
     AdminError, ConfigurationChange, LostResults, OwnerRecords, RestoreOptions, ResultRetention,
 };
-use onesum_protocol::{Digest, Document, EpochChain, LinkKind, RoundNumber, Trust, Witness};
+use onesum_protocol::{Digest, Document, LinkKind, RoundNumber, Trust, Witness};
 use onesum_quorum::Quorum;
 use onesum_state::ledger::{Head, LedgerTrust, keys};
 use onesum_state::recovery::record_log_state;
