@@ -36,6 +36,7 @@ Read these first. They explain most of the design.
 - [budget-refunds](budget-refunds.md): When a device refunds its privacy budget
 - [cancelled-commitments](cancelled-commitments.md): Cancelled commitments
 - [carry-code](carry-code.md): Format 3's layout: a bound for each run, the degree, and the carry code
+- [certificates](certificates.md): Certificates in service
 - [certified-batches](certified-batches.md): Certified batches in the aggregator
 - [chain-format](chain-format.md): The chain that devices verify
 - [check-in](check-in.md): Check-in, model files and the cache
@@ -106,13 +107,16 @@ Read these first. They explain most of the design.
 - [migration](migration.md): Migrating a deployment of an earlier release
 - [mobile-binding](mobile-binding.md): The mobile binding
 - [model-binding](model-binding.md): Binding an update to its model
+- [model-clip-norm](model-clip-norm.md): A clip norm for each model, 16-bit models, and metrics alone
 - [model-digest-in-the-bindings](model-digest-in-the-bindings.md): The model digest in the bindings
 - [model-lineage](model-lineage.md): A trainer with a verifiable lineage
+- [named-tasks-on-devices](named-tasks-on-devices.md): How a device finds a task, and what its tasks share
 - [nginx-readiness](nginx-readiness.md): Readiness checks in nginx
 - [ntt](ntt.md): One NTT for every instruction set
 - [operator-scripts](operator-scripts.md): Operators' actions in the deterministic simulation
 - [overload](overload.md): Uploads under other traffic, within one memory budget
 - [parallel-finalization](parallel-finalization.md): Unmasking and verifying on all cores
+- [pinned-genesis](pinned-genesis.md): Pinning the genesis
 - [policies](policies.md): Policies
 - [process-lifetime](process-lifetime.md): Ending every node with its supervisor
 - [projection](projection.md): Projecting an update on every instruction set
@@ -123,9 +127,11 @@ Read these first. They explain most of the design.
 - [quorum-client](quorum-client.md): The aggregator's client of the decision log
 - [ratchet-generation](ratchet-generation.md): Generating the ratchet in the replicas
 - [recovery-command](recovery-command.md): `onesum recover` on the cluster map
+- [recovery-from-old-states](recovery-from-old-states.md): What a recovery keeps, and who follows it
 - [replica-addresses](replica-addresses.md): How aggregators find a new replica
 - [replica-migration](replica-migration.md): Migrating a replica's state
 - [replica-stores](replica-stores.md): Queries beside a replica's disk, and hedges at many aggregators
+- [reshaped-lineage](reshaped-lineage.md): A lineage through a reshape
 - [resident-staging](resident-staging.md): Resident staging
 - [restore-and-activate](restore-and-activate.md): Restore loads data, and activate switches ledgers
 - [restored-devices](restored-devices.md): Restored device files
@@ -133,6 +139,7 @@ Read these first. They explain most of the design.
 - [retry-policy](retry-policy.md): One retry policy for every client
 - [revocation-versions](revocation-versions.md): A version for each revocation
 - [round-clock](round-clock.md): The round clock
+- [round-control](round-control.md): Round control
 - [round-grid](round-grid.md): Returning to the grid after an outage
 - [routine-check](routine-check.md): The routine check's sample
 - [scaling](scaling.md): Scaling on one host
@@ -143,15 +150,19 @@ Read these first. They explain most of the design.
 - [simulated-replica-faults](simulated-replica-faults.md): Making the simulation test the replicas
 - [skipped-watch-events](skipped-watch-events.md): Events that etcd skips
 - [slow-components](slow-components.md): Naming the slow component
+- [slow-etcd-leader](slow-etcd-leader.md): Far nodes, a slow etcd leader, and the loss of a zone
 - [slow-uploads](slow-uploads.md): Evicting slow uploads
 - [small-budgets](small-budgets.md): Starting in 512 MiB
 - [small-rings](small-rings.md): A smaller ring for small tasks
 - [soak](soak.md): Flat resources in a soak
+- [spec-per-round](spec-per-round.md): A spec for each round
 - [stale-models](stale-models.md): Training on stale models
 - [stall-detection](stall-detection.md): Stall detection
 - [state-binding](state-binding.md): Telling a restored state from the current one
 - [storage-review](storage-review.md): Review of the storage layer and the aggregator
 - [system-tests](system-tests.md): The store and recovery scripts became system tests
+- [task-isolation](task-isolation.md): What a task costs, and how tasks share a cluster
+- [task-lifecycle](task-lifecycle.md): Creating and retiring tasks in service
 - [task-registry](task-registry.md): Several tasks in one aggregator process
 - [tasks-in-the-log](tasks-in-the-log.md): Many tasks in one replica
 - [tenfold-phones](tenfold-phones.md): Ten times the phones, on separate machines

@@ -89,6 +89,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [empty-replica-on-same-host](empty-replica-on-same-host.md): A replica that lost its disk on its own host needed all three peers
 - [empty-revoke-blocks-restore](empty-revoke-blocks-restore.md): A `revoke` without ids counted as a lost command
 - [empty-store-displaces-archive](empty-store-displaces-archive.md): An empty store became the archive, and every result was called lost
+- [ended-first-task-blocks-repair](ended-first-task-blocks-repair.md): After the first task's end, a joined replica was repairing for good
 - [enlarged-archive-blocks-restore](enlarged-archive-blocks-restore.md): An enlarged archive blocked the restore
 - [error-without-problem-document](error-without-problem-document.md): Four replies broke the HTTP API's rules
 - [etcd-certificate-has-every-role](etcd-certificate-has-every-role.md): An etcd member's certificate opened replicas and stores
@@ -252,6 +253,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [paused-sqlite-commit-stalls-all](paused-sqlite-commit-stalls-all.md): A process that was paused in a SQLite commit stopped all others
 - [paused-submit-reports-rollback](paused-submit-reports-rollback.md): A paused `submit` reported a rollback of a healthy service
 - [permanent-halt-is-not-named](permanent-halt-is-not-named.md): A halt that needed `recover` showed only as unavailable replicas
+- [permit-hides-delegated-keys](permit-hides-delegated-keys.md): `permit` did not show the enrolment servers' keys
 - [phone-doubles-retry-after](phone-doubles-retry-after.md): A phone could wait twice `Retry-After`
 - [power-loss-stalls-flower-run](power-loss-stalls-flower-run.md): A power loss stalled a Flower run until an operator confirmed
 - [power-loss-stalls-live-fleet](power-loss-stalls-live-fleet.md): A power loss left results waiting for an operator
@@ -329,16 +331,18 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restore-with-other-config-ignores-removal](restore-with-other-config-ignores-removal.md): `restore` with another aggregator's config ignored the backup's removal of a store
 - [restored-phone-cannot-renew-budget](restored-phone-cannot-renew-budget.md): A restored phone could not renew its privacy budget
 - [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
-- [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file (open)
+- [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file
 - [result-download-timeout](result-download-timeout.md): Downloads of results had no storage timeout
 - [result-withholds-witness](result-withholds-witness.md): `result --device` detected a fork and told no aggregator
 - [resumed-task-pages](resumed-task-pages.md): A task paged when its model arrived after a pause
 - [retired-key-hides-migrated-restore](retired-key-hides-migrated-restore.md): A retired key hid a restore from before the migration
 - [retired-key-hides-restore](retired-key-hides-restore.md): Retiring a receipt key hid a restore of the ledger
+- [retired-receipt-key-stays-ready](retired-receipt-key-stays-ready.md): An aggregator with a retired receipt key stayed ready
 - [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
 - [reverted-replica-keeps-old-watermark](reverted-replica-keeps-old-watermark.md): A reverted replica kept an old watermark after its peers confirmed it
 - [revocation-count-hides-lost-revocation](revocation-count-hides-lost-revocation.md): Two sets of revoke commands had one count
 - [revocation-is-late](revocation-is-late.md): Revoked devices got receipts for over 10 s
+- [revocation-waits-for-revoked-member](revocation-waits-for-revoked-member.md): `revoke-node` waited for the etcd member that it had revoked
 - [revoke-pipe-fails-as-another-user](revoke-pipe-fails-as-another-user.md): `revoke --file -` failed as another user
 - [revoked-update-is-summed](revoked-update-is-summed.md): An update that was refused as revoked was in the sum
 - [rewritten-key-hides-revert](rewritten-key-hides-revert.md): A rewritten platform key hid a reverted disk
