@@ -55,12 +55,15 @@ class SupervisedDeployment(Deployment):
 
     def deliver_files(self):
         """Updates each host for which a command has written files, and starts it if it is new."""
+        output = ""
         for source in sorted(self.directory.glob("hosts/*")):
             host = self.root / source.name
-            self.run("update-host", self.directory, host.name, "--", BINARY, "apply-update", host)
+            command = [BINARY, "apply-update", host]
+            output += self.run("update-host", self.directory, host.name, "--", *command)
             if host not in self.host_directories:
                 self.host_directories.append(host)
                 self.start_host(host)
+        return output
 
     def run_change(self, command, *arguments):
         """Runs a command on the authority's directory, and takes each step that it asks for.

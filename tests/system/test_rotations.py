@@ -23,8 +23,12 @@ def change_every_key(deployment):
     assert re.search(r"servers' keys:(\n  [0-9a-f]{64}, until Unix time \d+){2}\n", output), output
     deployment.run_change("rotate-owner-keys")
 
-    for options in [], ["--activate"]:
-        deployment.run_change("rotate-receipt-key", *options)
+    deployment.run_change("rotate-receipt-key")
+    deployment.run("rotate-receipt-key", deployment.directory, "--activate")
+    # An earlier update of this host was interrupted between its writes and the restart.
+    key_path = "h2/aggregator-2/receipt.key"
+    shutil.copy(deployment.directory / "hosts" / key_path, deployment.root / key_path)
+    assert deployment.deliver_files().count("restarted aggregator-") == 3
     output = deployment.run("rotate-receipt-key", deployment.directory, "--activate", exit_code=1)
     assert "if --activate has already run" in output
     deployment.run_change("rotate-receipt-key", "--retire")

@@ -1,7 +1,7 @@
 //! `onesum update-host` and `apply-update`: move what the authority has written for a separate host to that host.
 //!
 //! The update travels on the standard input of a command that the operator names, such as `ssh`. Its files leave
-//! the authority's directory only after that command has succeeded, and applying an update again changes nothing.
+//! the authority's directory only after that command has succeeded, and applying an update again changes no file.
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
@@ -188,11 +188,12 @@ pub async fn apply_host_update(
         .filter(|node| old_nodes.contains(node))
     {
         let directory = host_directory.join(&node.name);
-        if STARTUP_FILES
-            .iter()
-            .any(|name| report.written_paths.contains(&directory.join(name)))
-            && restart_node(&directory, node).await?
-        {
+        // An interrupted call may have written a file of this update without restarting its node.
+        let is_updated = |name: &&str| {
+            report.written_paths.contains(&directory.join(name))
+                || find_file(&format!("{}/{name}", node.name)).is_some()
+        };
+        if STARTUP_FILES.iter().any(is_updated) && restart_node(&directory, node).await? {
             report.restarted_names.push(node.name.clone());
         }
     }
