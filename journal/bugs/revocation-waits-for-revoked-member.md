@@ -8,7 +8,9 @@ The command delivers the policy twice, and each time waited 40 s for the acknowl
 
 ## Fix
 
-The command waits for no member that presents a revoked certificate, and reports that it needs its new one. On one host the member has that certificate already.
+The command waits for no member whose new certificate still awaits `update-host`, and reports that it needs that one. On one host the member has it already.
+
+The first fix asked each member for its certificate. That failed in two of six runs of the test, since the policy also restarts the member, which then completes no handshake.
 
 ## Tests
 

@@ -12,12 +12,14 @@ use onesum_admin::sign_policy;
 use onesum_protocol::{EpochChain, Policy, Trust};
 use onesum_quorum::Quorum;
 use onesum_state::{ClusterAccess, StateError, list_store_urls};
+use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
 use url::Url;
 
+use crate::certificate_records::get_file_stem;
 use crate::ledger_connection::POLL_INTERVAL;
 use crate::readiness::is_listening;
-use crate::{ClusterError, Deployment, LinkOptions, Role, files};
+use crate::{ClusterError, Deployment, LinkOptions, Role, files, layout};
 
 /// How long the etcd members have to restart in turn.
 const ETCD_TIMEOUT: Duration = Duration::from_secs(40);
@@ -110,15 +112,16 @@ impl Deployment {
             return Ok(failures);
         };
         let version = chain.policy().map_or(0, |signed| signed.policy.version);
-        let revoked =
-            (chain.policy()).map_or(&[][..], |signed| &signed.policy.revoked_certificates);
-        let listing = self.list_refused_nodes(self.spec.topology.select_nodes(Role::Etcd), revoked);
-        let revoked_names = listing.await?;
+        let certificate_name = format!("{}.pem", get_file_stem(CertificateUsage::Peer));
         let (mut members, deadline) = (Vec::new(), Instant::now() + ETCD_TIMEOUT);
         for member in self.spec.topology.select_nodes(Role::Etcd) {
             let node = self.spec.describe_node(member)?;
-            // Its peers refuse such a member, so it cannot write an acknowledgement.
-            if revoked_names.contains(&node.name) {
+            // A member whose new certificate still awaits `update-host` may have a revoked one. Its peers then
+            // refuse it, so it cannot write an acknowledgement.
+            let directory = member.resolve_directory(&self.directory);
+            if directory.join(&certificate_name).exists()
+                && !directory.join(layout::ETCD_CONFIG_FILE).exists()
+            {
                 let error = format!("{} needs its new certificate", node.name);
                 failures.insert(node.url, error);
                 continue;

@@ -179,10 +179,27 @@ impl Deployment {
         &self,
         old_authorities: &[SerialNumber],
     ) -> Result<(), ClusterError> {
-        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let (mut access, _key_file) = self.configure_access()?;
+        access.internal_tls.authority = self.authority_directory.join(layout::TLS_AUTHORITY_FILE);
+        (access.internal_tls.revoked).add_serial_numbers(old_authorities.iter().copied());
+        let (client, deadline) = (
+            build_client(Some(&access.internal_tls))?,
+            Instant::now() + PROBE_TIMEOUT,
+        );
+        let nodes = (self.spec.topology.nodes.iter()).map(|node| self.spec.describe_node(node));
+        let nodes: Vec<_> = nodes.collect::<Result<_, _>>()?;
         loop {
-            let listing = self.list_refused_nodes(&self.spec.topology.nodes, old_authorities);
-            let names = listing.await?;
+            let probes = nodes.iter().map(async |node| {
+                let result = client
+                    .head(node.url.clone())
+                    .timeout(PROBE_TIMEOUT)
+                    .send()
+                    .await;
+                result
+                    .is_err_and(|error| is_certificate_error(&error))
+                    .then_some(node.name.as_str())
+            });
+            let names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
             if names.is_empty() {
                 return Ok(());
             } else if Instant::now() >= deadline {
@@ -190,25 +207,6 @@ impl Deployment {
             }
             sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// Returns the name of each of `nodes` that answers with a certificate that is invalid once `revoked` applies.
-    pub(crate) async fn list_refused_nodes(
-        &self,
-        nodes: impl IntoIterator<Item = &Placement>,
-        revoked: &[SerialNumber],
-    ) -> Result<Vec<String>, ClusterError> {
-        let (mut access, _key_file) = self.configure_access()?;
-        access.internal_tls.authority = self.authority_directory.join(layout::TLS_AUTHORITY_FILE);
-        (access.internal_tls.revoked).add_serial_numbers(revoked.iter().copied());
-        let client = build_client(Some(&access.internal_tls))?;
-        let nodes = nodes.into_iter().map(|node| self.spec.describe_node(node));
-        let nodes: Vec<_> = nodes.collect::<Result<_, _>>()?;
-        let probes = nodes.into_iter().map(async |node| {
-            let result = client.head(node.url).timeout(PROBE_TIMEOUT).send().await;
-            (result.is_err_and(|error| is_certificate_error(&error))).then_some(node.name)
-        });
-        Ok(Vec::from_iter(join_all(probes).await.into_iter().flatten()))
     }
 }
 
