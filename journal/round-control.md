@@ -51,12 +51,19 @@ The threshold baseline multiplies its rate at each close by (target / cohort) to
 
 No controller stranded a device. The small language has no target; each of its phones checks in once, and trains for 300 s.
 
-- **The quota** alone gives all of the accuracy.
+- **The quota** alone gives all of the accuracy. A new task assumes that every device completes, so its first rounds fall short by their dropouts. Here that took them under the floor, and their extensions filled them.
 - **The threshold** removes 97% of the refused requests, and 40% of the wait. It costs six rounds that miss their target when the supply falls to a quarter at once, which happens four times in that day.
 - **Moving the deadline for a reservation** is what the small language needs. With only the extension at the deadline, 17 of 31 rounds abort, and a phone waits 12 minutes:
   a phone that trains for longer than one extension never joins the round that needs it.
 
 Reservations cost about 330 ledger writes for a round of 1,700, at three nodes. The clock's own are 360.
+
+## Real processes
+
+The ignored service test `supply` compresses the day into 20 rounds of 12 s, with a target of 1,100, from 6,400 phones a round to 1,600. **It has not yet run to its end.**
+On a 32-core host with a load average of 70 to 330, two runs failed: check-ins queued for up to 20 s, and 92 reserved uploads of one run missed their window of 2.4 s.
+Three changes followed, whose separate gains were not measured: fewer writes of the sample under a queue, a hold with 1 s of padding, and a client that subtracts the time of its reservation.
+A third run, at a load average of 80 to 100, was stopped after five rounds. They had 1,077 to 1,103 members, no upload failed, and the median check-in took 8 to 19 ms.
 
 ## Wrong guesses
 

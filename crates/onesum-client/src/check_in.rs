@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::{
-    CHECK_IN_PATH, build_model_file_path, build_reservation_path, compute_max_model_size,
+    CHECK_IN_MAX_AGE, CHECK_IN_PATH, build_model_file_path, build_reservation_path,
+    compute_max_model_size,
 };
 use onesum_protocol::{Document, ModelDigest, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_tensors::ModelFile;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::network::Reply;
 use crate::{
@@ -50,6 +51,7 @@ impl Client {
         }
         // The reply may have made the client fetch an epoch, which then need not be fetched again.
         client.record_progress(None).await?;
+        let mut fetched_at = Instant::now();
         loop {
             let (offered, reader) = (schedule.clone(), Arc::clone(&store));
             let check_in =
@@ -65,7 +67,12 @@ impl Client {
             );
             let aggregators = client.begin_operation().await?;
             if (aggregators.put(&path, body.into(), Selection::parse_reservation_reply)).await? {
-                return Ok(check_in);
+                let selection = selection.subtract_age(fetched_at.elapsed(), options.training_time);
+                return Ok(CheckIn::Selected(selection));
+            }
+            if fetched_at.elapsed() > CHECK_IN_MAX_AGE {
+                schedule = client.fetch_cached_schedule().await?;
+                fetched_at = Instant::now();
             }
             schedule.exclude_rounds(selection.round);
         }

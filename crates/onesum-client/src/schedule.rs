@@ -85,6 +85,17 @@ impl Selection {
         Reservation::sign(task, self.round, self.into(), device)
     }
 
+    /// Returns the selection as it is `age` after its check-in. The upload still leaves `training_time`.
+    #[must_use]
+    pub fn subtract_age(self, age: Duration, training_time: Duration) -> Self {
+        Self {
+            opens_in: self.opens_in.saturating_sub(age),
+            upload_in: self.upload_in.saturating_sub(age).max(training_time),
+            deadline_in: self.deadline_in.saturating_sub(age),
+            ..self
+        }
+    }
+
     /// Returns whether the reservation is granted. Otherwise plan again after [`Schedule::exclude_rounds`].
     pub fn parse_reservation_reply(status: u16, body: &[u8]) -> Result<bool, RequestError> {
         match check_status(status, body) {

@@ -69,15 +69,15 @@ impl Grants {
         }
         let hold = (offer.compute_hold(request.window))
             .filter(|_| has_grant || has_advance || free_count > 0);
-        if request.is_sampled && self.devices.get(&request.device_id).is_none() {
+        if request.is_sampled && !self.devices.contains_key(&request.device_id) {
             self.devices.insert(request.device_id, false);
             self.sample_count += 1;
         }
         let node_count = head.nodes.len().max(1) as u32;
-        let mut share = ReservationShare {
-            hold: stored.hold.merge(hold.unwrap_or_default()),
-            ..stored
-        };
+        let mut share = stored;
+        if let Some(hold) = hold.filter(|&hold| stored.hold.merge(hold) != stored.hold) {
+            share.hold = stored.hold.merge(offer.pad_hold(hold));
+        }
         if hold.is_some() && !has_grant && !has_advance {
             let advance =
                 (self.grant_count / ADVANCE_DIVISOR).min(free_count / (FREE_DIVISOR * node_count));

@@ -9,6 +9,9 @@ use onesum_state::ledger::{Head, Hold, compute_horizon_ms, get_deadline_ms};
 use super::cohort::Cohort;
 use super::grid::estimate_intake_time_ms;
 
+/// A process raises its hold at most once for this much time, and a round closes at most this much later.
+const HOLD_PADDING_MS: u64 = 1_000;
+
 /// The ledger and this node at one time.
 pub(crate) struct Timetable<'a> {
     pub head: &'a Head,
@@ -123,6 +126,14 @@ impl Timetable<'_> {
 }
 
 impl Offer {
+    /// Returns `hold` with room for the windows of the next requests, which tend to end a little later.
+    pub fn pad_hold(&self, hold: Hold) -> Hold {
+        Hold {
+            task_time_ms: (hold.task_time_ms + HOLD_PADDING_MS).min(self.max_hold.task_time_ms),
+            round_time_ms: (hold.round_time_ms + HOLD_PADDING_MS).min(self.max_hold.round_time_ms),
+        }
+    }
+
     /// Returns the hold that keeps the round open for `window`, unless that ends too late. The device
     /// has planned on an older check-in, so it may lose the second half of its window.
     pub fn compute_hold(&self, window: UploadWindow) -> Option<Hold> {

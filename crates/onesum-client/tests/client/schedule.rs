@@ -335,3 +335,34 @@ async fn a_refused_reservation_leads_to_the_next_round() {
         "the cache gets no device id"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_time_of_a_slow_reservation_is_subtracted_from_the_selection() {
+    let service = Service::new(1_000_000, 2);
+    let mock = Mock::with_fixture(Service::new(1_000_000, 2).fixture);
+    let reply = serde_json::to_vec(&service.build_reply(Duration::ZERO)).unwrap();
+    mock.inject_always("/check-in", Fault::Answer(200, reply));
+    mock.inject_once(
+        "/reservation",
+        Fault::Reject(ErrorCode::Overloaded, Some(5)),
+    );
+    let options = CheckInOptions {
+        training_time: Duration::ZERO,
+        ..CheckInOptions::default()
+    };
+    let start = tokio::time::Instant::now();
+    let check_in = mock
+        .build_client(1)
+        .check_in(mock.build_device(), &options)
+        .await;
+    let Ok(CheckIn::Selected(selection)) = check_in else {
+        panic!("expected a selection, got {check_in:?}");
+    };
+    let age = start.elapsed();
+    assert!(age >= Duration::from_secs(1), "{age:?}");
+    assert_eq!(selection.deadline_in, ROUND_DURATION - age);
+    assert_eq!(
+        selection.upload_in,
+        selection.upload_offset.saturating_sub(age)
+    );
+}
