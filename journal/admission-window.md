@@ -14,7 +14,7 @@ admitted everything until the first one. It needed an estimate of the earlier lo
 | `Retry-After` from a schedule at the node's capacity, and 0 while few wait | Refusals cost a handshake each. Behind a load balancer, a delay of 1 s would be paid although another node is free. |
 | The client waits for `100 Continue` | A refused small body was sent whole. It costs each upload a round trip. |
 
-The rule had 444 lines, and has 472 after [its revision](#revision), against 306 for the one that it replaces. [The architecture](../docs/architecture.md#admission) has it.
+The rule had 444 lines, and has 472 after [its revision](#revision), against 306 for the one that it replaces. [The architecture](../spec/aggregator.md#admission) has it.
 
 ## First runs
 

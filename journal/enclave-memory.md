@@ -19,7 +19,7 @@ The machine was an AMD EPYC with AVX-512 IFMA, under a load average of 40 to 100
 | Requests of 2 MiB (16 to 19 uploads), the feed on two threads, a hashed table of ids, and no cached twiddle factors | Not run | 49.2 MB |
 | The table of ids grows with the round | 42.5 MB | 47.0 MB |
 
-The smaller batches cost 1.6% more CPU. [The enclave's guide](../docs/enclave.md#time-and-memory) has the last row in full. `tests/memory.rs` of the launcher keeps the limit of 52 MB.
+The smaller batches cost 1.6% more CPU. [The enclave's guide](../spec/enclave.md#time-and-memory) has the last row in full. `tests/memory.rs` of the launcher keeps the limit of 52 MB.
 
 ## Workers
 

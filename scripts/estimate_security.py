@@ -1,4 +1,4 @@
-"""Prints the core-SVP estimates in docs/cryptography.md and spec/stored-format-1.md.
+"""Prints the core-SVP estimates in spec/cryptography.md and spec/stored-format-1.md.
 
 The model is BKZ under the geometric series assumption, at 2^(0.292 * block size) operations.
 It ignores the ring structure and hybrid attacks.

@@ -1,4 +1,4 @@
-"""Checks the constant of the projection lemma in docs/cryptography.md. Requires numpy.
+"""Checks the constant of the projection lemma in spec/cryptography.md. Requires numpy.
 
 Lemma. Let Pi have R independent rows with entries 0 (probability 1/2), +1 and -1. For every real
 matrix X with entries in [-P/2, P/2] and Frobenius norm at least beta, and for every t > 0,

@@ -8,7 +8,7 @@ read all checkpoints, so the round could only be aborted.
 **Cause.** `add-aggregator` wrote the stores of `init`. A store had no identity, and readiness needed only a test write.
 
 **Fix.** Each store holds a binding with its task, ledger and id, and the ledger records where each id has been found
-([rules](../../docs/storage.md#labels)). Every call to a store passes one access check, so the commit path, maintenance and the commands need
+([rules](../../spec/storage.md#labels)). Every call to a store passes one access check, so the commit path, maintenance and the commands need
 no check of their own. `add-aggregator` copies the shared settings of an existing aggregator.
 
 **Test.** `store_binding::an_aggregator_with_other_stores_stays_unready` and `an_added_aggregator_gets_the_bucket_of_the_others`.

@@ -31,7 +31,7 @@
 //! | `lease` | Lets one node at a time do a duty. |
 //!
 //! I/O, randomness and the wall clock come from [`Dependencies`], and time from Tokio's clock, so a simulation can
-//! run an [`Aggregator`] deterministically. `docs/architecture.md` gives the argument for each promise.
+//! run an [`Aggregator`] deterministically. `spec/aggregator.md` gives the argument for each promise.
 
 mod announcements;
 mod batches;

@@ -1,4 +1,4 @@
-//! The public HTTP API's paths, headers and JSON bodies. `docs/http-api.md` describes each call.
+//! The public HTTP API's paths, headers and JSON bodies. `spec/http-api.md` describes each call.
 //!
 //! Every path but [`STATUS_PATH`] is relative to [`Trust::build_base_path`].
 

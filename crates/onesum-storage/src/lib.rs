@@ -3,7 +3,7 @@
 //! [`CheckpointStore`]. A [`ClusterMap`] declares the stores, and each store's [`Volume`] has a label.
 //!
 //! All are trusted for availability only. Every call has a bounded timeout, and none blocks a
-//! tokio worker thread. `docs/storage.md` describes the backends and their operation.
+//! tokio worker thread. `spec/storage.md` describes the backends and their operation.
 
 mod blob;
 mod cluster_map;

@@ -1,4 +1,4 @@
-//! The public HTTP API. `docs/http-api.md` describes each call.
+//! The public HTTP API. `spec/http-api.md` describes each call.
 
 mod catalogue;
 mod check_in;

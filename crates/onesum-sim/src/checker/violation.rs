@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::discrepancy::Discrepancy;
 
-/// A promise of `docs/threat-model.md` or `docs/http-api.md`.
+/// A promise of `docs/threat-model.md` or `spec/http-api.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 pub enum Promise {
     /// A receipted update is saved, and its round ends with an outcome that lists it.

@@ -25,7 +25,7 @@ use super::schedule::Component;
 use super::{FaultError, Injector, list_files};
 use crate::phone::collect_body;
 
-/// The copies that `docs/storage.md` promises, after which another store may be lost.
+/// The copies that `spec/storage.md` promises, after which another store may be lost.
 const CHECKPOINT_COPY_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);

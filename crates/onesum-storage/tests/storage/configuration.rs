@@ -6,7 +6,7 @@ use onesum_storage::{
 
 #[test]
 fn documented_samples_parse() {
-    let manual = include_str!("../../../../docs/storage.md");
+    let manual = include_str!("../../../../spec/storage.md");
     let samples = manual
         .split("```toml\n")
         .skip(1)

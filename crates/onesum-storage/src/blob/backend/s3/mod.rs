@@ -1,7 +1,7 @@
 //! Blobs as objects in an S3 bucket.
 //!
 //! Each blob is one single-part PUT, so a crash leaves no incomplete multipart upload. Whether an
-//! acknowledged object is durable depends on the server; see `docs/storage.md`.
+//! acknowledged object is durable depends on the server; see `spec/storage.md`.
 //!
 //! The label is reread before each deletion, and before a listing or the absence of a blob is
 //! reported. Other calls rely on a check that is at most [`LABEL_CHECK_INTERVAL`] old.
