@@ -30,3 +30,32 @@ The targets are 1% of a core for an idle task, and receipts within 2 s for the o
 | Also common ticks, grouped renewals and one archive of the log's state; release, idle host | 0.71 | 0.40 | 0.24 | 0.06 | 0.01 |
 
 The builds and hosts differ, so only etcd's column shows the gain of the change.
+With 45 s rounds, commit 8799cf19 cost 1.46%, since each empty round takes two decisions of the log. By interpolation, 180 s rounds cost 0.9%.
+
+The other runs were on 32 vCPUs of AMD EPYC, one each. In `scenarios/overloaded-task.toml`, the 49 other tasks have about 1,050 phones each:
+
+| Run | Largest task's receipts | Others with a receipt | Their p99, s | Server CPU per update, ms: all (aggregators; replicas; stores) |
+|---|--:|--:|--:|---|
+| Each task at its own commit interval; replicas on 4 cores, 90 s | 18,636 of 150,000 | 95.7% | 3.96 | 28.7 (8.1; 10.1; 5.9) |
+| Intervals by busy tasks; 6 cores, 120 s | 34,314 of 200,000 | 100% | 1.42 | 27.6 (10.7; 8.9; 3.7) |
+| The same, at 8799cf19 | 30,807 of 200,000 | 100% | 1.92 | 28.8 (11.2; 9.0; 4.0) |
+
+In the first run the other tasks alone exceeded the replicas' capacity, and the generator lacked slots, so the rows do not isolate the gain of the intervals. The second failed because refused phones
+reached the generator's timeout before the round closed. The third passed. The largest task's retries wait for the generator's slots, so real phones would retry sooner.
+
+## What is not met
+
+`scenarios/fifty-tasks.toml` has not completed. Four runs had rounds of 50 to 72 s, so that ten would take under 15 minutes, and offered 900 to 1,650 uploads a second. All fell behind.
+
+| Run | Rounds checked, all exact | On time with a receipt | Receipt p99, s | Replica's peak, MB |
+|---|--:|--:|--:|--:|
+| 8799cf19, 65 s rounds | 52 | 99.9% | 5.2 | 26 |
+| 72 s rounds and smaller tasks, with the change below; 22% of the CPU stolen by the host | 72 | 98.3% | 11.8 | 31 |
+
+The cause was not found. Each replica used 0.9 to 1.5 cores, although it has three workers.
+
+- The first guess was the cache of seed checkers. It holds about 25 small ones, and creates each under its lock. Creating them in parallel, with 12 MB for small ones, changed a replica's time per update
+  from 15.5 to 14.4 ms on a noisier host. That change was not kept.
+- Not examined: a replica's main thread, which derives a round key for each job and seals all tasks' records for each watermark; and the fault harness, whose proxies and hostile observer only this scenario has.
+
+Fifty rounds that close together take up to 8 s to end, and up to 85 s while the replicas are behind.
