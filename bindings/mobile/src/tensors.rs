@@ -1,4 +1,4 @@
-//! Named tensors in, and their weighted mean out. `docs/quantization.md` defines the encoding.
+//! Named tensors in, and their weighted mean out. `spec/quantization.md` defines the encoding.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

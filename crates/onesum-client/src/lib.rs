@@ -1,4 +1,4 @@
-//! The device's and the auditor's side of onesum. `docs/client.md` is the guide.
+//! The device's and the auditor's side of onesum. `docs/clients.md` is the guide.
 //!
 //! The crate has three layers:
 //!

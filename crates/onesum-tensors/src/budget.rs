@@ -1,7 +1,7 @@
 //! Scales the weight, the floats, the integers and the metrics of an update to its task's bounds.
 //!
 //! The upload's proof bounds only Euclidean norms. So the weight and the floats are both scaled to
-//! nearly fill their bounds, which then limit what an upload can do to either. `docs/quantization.md`
+//! nearly fill their bounds, which then limit what an upload can do to either. `spec/quantization.md`
 //! derives the constants.
 
 use onesum_protocol::ValueType;

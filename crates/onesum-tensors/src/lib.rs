@@ -1,5 +1,5 @@
 //! Converts a model's named tensors to an integer update, and a round's sum to their weighted mean.
-//! No I/O. `docs/quantization.md` defines the encoding and its error, and `docs/privacy.md` the noise.
+//! No I/O. `spec/quantization.md` defines the encoding and its error, and `docs/privacy.md` the noise.
 //!
 //! ```
 //! use onesum_protocol::SigningKey;
