@@ -1,6 +1,6 @@
 # Prometheus alert rules for a scrape job named onesum, with every aggregator of one deployment as a target.
 # An alert about a created task has the label `task`.
-# Thresholds suit 180-second rounds. docs/operations.md says what to do about each failure.
+# Thresholds suit 180-second rounds. docs/runbooks.md says what to do about each failure.
 
 groups:
   - name: onesum

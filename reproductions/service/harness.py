@@ -333,7 +333,7 @@ def publish_round(deployment, round_number, value, device_paths=None):
 
 
 class Prometheus:
-    """Scrapes a deployment's aggregators as docs/monitoring.md says, with deploy/alerts.yml."""
+    """Scrapes a deployment's aggregators as docs/operations.md says, with deploy/alerts.yml."""
 
     def __init__(self, deployment, port, interval_seconds=15):
         directory = deployment.root / f"prometheus-{port}"

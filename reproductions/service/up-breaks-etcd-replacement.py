@@ -1,4 +1,4 @@
-"""An etcd member can be replaced by the steps of docs/operations.md, here with 7 s between them.
+"""An etcd member can be replaced by the steps of docs/runbooks.md, here with 7 s between them.
 
 The member loses its disk first, and its host's `up` restarts it throughout. With --control, that `up` is stopped.
 """

@@ -517,7 +517,7 @@ class Deployment:
         self.start_nodes("etcd")
 
     def save_ledger(self):
-        """Takes a snapshot with the ledger's own tool, as docs/operations.md describes."""
+        """Takes a snapshot with the ledger's own tool, as spec/storage.md describes."""
         path = self.root / "snapshot"
         if self.backend == "local":
             ledger = self.directory / "storage/ledger/ledger.sqlite"

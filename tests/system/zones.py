@@ -105,7 +105,7 @@ class ZonedDeployment(Deployment):
         self.erase_data(*self.list_zone_names(zone))
 
     def rebuild_zone(self, zone, index):
-        """Follows docs/operations.md from the aggregator at `index`, with each host's files from a backup."""
+        """Follows docs/runbooks.md from the aggregator at `index`, with each host's files from a backup."""
         [member], [store] = (self.list_zone_names(zone, role) for role in ("etcd", "store"))
         config, healthy = self.get_config(member), f"etcd-{index}"
         peer_url = re.search(r'initial-advertise-peer-urls: "?([^"\n]*)', config.read_text())[1]

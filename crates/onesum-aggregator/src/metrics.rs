@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` lists them.
+//! Prometheus metrics. `docs/reference/metrics.md` lists them.
 
 use onesum_protocol::api::{ErrorCode, RefusalReason};
 use onesum_quorum::Quorum;

@@ -1,4 +1,4 @@
-//! Replacement of stores, etcd members and replicas, as `docs/operations.md` describes it.
+//! Replacement of stores, etcd members and replicas, as `docs/runbooks.md` describes it.
 
 use std::fs;
 use std::time::Duration;
