@@ -5,15 +5,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use crate::RefusalReason;
+pub use crate::codec::{decode_base64, encode_base64};
 use crate::{
-    AbortReason, AssignmentError, DecodeError, DeviceId, Digest, Document, EntryError,
-    MigrationRequired, ModelDigest, PublicKey, RoundNumber, Task, Trust,
+    AbortReason, AssignmentError, DeviceId, Digest, EntryError, MigrationRequired, ModelDigest,
+    PublicKey, RoundNumber, Task, Trust,
 };
 
 /// The request header that carries an upload's [`Entry`](crate::Entry), in base64.
@@ -157,22 +156,6 @@ pub fn build_members_path(round: RoundNumber) -> String {
 /// `GET` returns a member's [`InclusionProof`](crate::InclusionProof).
 pub fn build_proof_path(round: RoundNumber, device_id: DeviceId) -> String {
     format!("/rounds/{round}/members/{device_id}")
-}
-
-/// Encodes a document for a header or a JSON field.
-pub fn encode_base64(document: &impl Document) -> String {
-    BASE64.encode(document.to_bytes())
-}
-
-/// Decodes a document from a header or a JSON field.
-pub fn decode_base64<T: Document>(text: impl AsRef<[u8]>) -> Result<T, DecodeError> {
-    let bytes = BASE64
-        .decode(text)
-        .map_err(|error| DecodeError::Malformed {
-            name: T::NAME,
-            reason: format!("invalid base64: {error}"),
-        })?;
-    T::from_bytes(&bytes)
 }
 
 /// The round that takes uploads. Times are relative, so no device's clock matters.

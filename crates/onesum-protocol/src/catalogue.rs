@@ -70,9 +70,10 @@ impl TaskEntry {
 }
 
 /// Where a task is in its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "api", derive(strum::IntoStaticStr))]
 #[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
+#[cfg_attr(feature = "api", strum(serialize_all = "snake_case"))]
 pub enum TaskPhase {
     /// It runs rounds.
     Active,
@@ -145,7 +146,7 @@ mod base64_document {
     use serde::{Deserialize, Deserializer, Serializer};
 
     use crate::Document;
-    use crate::api::{decode_base64, encode_base64};
+    use crate::codec::{decode_base64, encode_base64};
 
     pub fn serialize<S: Serializer>(
         document: &impl Document,

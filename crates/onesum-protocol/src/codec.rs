@@ -5,11 +5,29 @@
 use std::fmt;
 use std::io::{self, Read as _};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hex::FromHexError;
 use serde::de::{self, Deserializer, Unexpected, Visitor};
 
 use crate::Digest;
+
+/// Encodes a document for a header or a JSON field.
+pub fn encode_base64(document: &impl Document) -> String {
+    BASE64.encode(document.to_bytes())
+}
+
+/// Decodes a document from a header or a JSON field.
+pub fn decode_base64<T: Document>(text: impl AsRef<[u8]>) -> Result<T, DecodeError> {
+    let bytes = BASE64
+        .decode(text)
+        .map_err(|error| DecodeError::Malformed {
+            name: T::NAME,
+            reason: format!("invalid base64: {error}"),
+        })?;
+    T::from_bytes(&bytes)
+}
 
 /// Length of the magic and version that open every [`Document`].
 pub(crate) const HEADER_SIZE: usize = 5;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
-use crate::api::{decode_base64, encode_base64};
+use crate::codec::{decode_base64, encode_base64};
 use crate::{
     Credential, DecodeError, DeviceId, Digest, Document, Hashable, PublicKey, Signed, SigningKey,
     Task,
