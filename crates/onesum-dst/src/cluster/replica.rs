@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use onesum_enclave::message::{Call, CallKind, Refusal, Reply, Request};
 use onesum_log::{self as log, Command};
-use onesum_protocol::{Digest, Document, Round, RoundNumber, RoundPublicKey};
+use onesum_protocol::{Digest, Document, Hashable, Round, RoundNumber, RoundPublicKey};
 use onesum_quorum::testing::{DiskSnapshot, ReplicaFault, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ struct HostState {
     original: Arc<TestReplica>,
     clone: Option<(Arc<TestReplica>, Routing)>,
     destroyed: Option<Arc<TestReplica>>,
+    /// An instance whose host has not permitted the deployment's recovery, and that recovery's proposal.
+    missing_permit: Option<(Arc<TestReplica>, Digest)>,
     /// While a store is in flight: its instance, and the disk and the permit before it.
     unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot, Option<Digest>)>,
     /// Every call that has changed the disk.
@@ -57,6 +59,7 @@ impl ReplicaHost {
             original,
             clone: None,
             destroyed: None,
+            missing_permit: None,
             unsynced_store: None,
             earlier_calls: Vec::new(),
         };
@@ -94,6 +97,18 @@ impl ReplicaHost {
         let state = self.state.lock();
         state.original.permit_link(proposal_digest);
         (state.clone.iter()).for_each(|(clone, _)| clone.permit_link(proposal_digest));
+    }
+
+    pub fn is_permit_missing(&self) -> bool {
+        self.state.lock().missing_permit.is_some()
+    }
+
+    /// Runs `onesum permit` on the host that has last refused the deployment's recovery.
+    pub fn grant_missing_permit(&self) {
+        if let Some((instance, proposal_digest)) = self.state.lock().missing_permit.take() {
+            trace::add_count("recoveries permitted on request", 1);
+            instance.permit_link(proposal_digest);
+        }
     }
 
     /// Kills and starts every instance. A store in flight gets no reply, and may be lost.
@@ -229,7 +244,7 @@ impl ReplicaHost {
                 .lock()
                 .earlier_calls
                 .push(Bytes::copy_from_slice(frame));
-            self.state.lock().unsynced_store = Some((instance, disk, permit));
+            self.state.lock().unsynced_store = Some((instance.clone(), disk, permit));
             network.wait_for_disk(host).await;
             (self.state.lock().unsynced_store.take()).ok_or(ConnectionError)?;
         }
@@ -237,6 +252,13 @@ impl ReplicaHost {
         match &reply {
             Reply::Envelopes(envelopes) => {
                 trace::add_count("envelopes forwarded", envelopes.len() as u64)
+            }
+            // The forger's recoveries are in no ledger.
+            &Reply::Refused(Refusal::RecoveryNotPermitted { proposal_digest })
+                if (cluster.get_trust().task.links().iter())
+                    .any(|signed| signed.link.proposal.digest() == proposal_digest) =>
+            {
+                self.state.lock().missing_permit = Some((instance, proposal_digest));
             }
             Reply::Batch(_) if lie.is_some() => trace::add_count("batches at a lying replica", 1),
             _ => {}

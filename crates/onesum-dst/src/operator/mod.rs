@@ -26,7 +26,7 @@ const NEW_MEASUREMENT: Digest = Digest([9; 32]);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Aborts each round whose checkpoints are lost. Restores the ledger, replaces a store's disk, installs a trust
-/// file or confirms a reboot if an aggregator asks for that. A seed has too few devices to confirm one.
+/// file, permits a recovery or confirms a reboot if an aggregator asks for that. A seed has too few devices to confirm one.
 pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
     loop {
         sleep(POLL_INTERVAL).await;
@@ -37,6 +37,14 @@ pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
         }
         replace_lost_disks(cluster).await;
         abort_unreadable_rounds(cluster).await;
+        for replica in &cluster.replicas {
+            // A new host has the replica's keys, but not the record of the recoveries that it permitted.
+            if replica.is_permit_missing()
+                && has_reply_with(cluster, "v1/status", &["onesum permit"]).await
+            {
+                replica.grant_missing_permit();
+            }
+        }
         let confirm = async |admin: &Admin| admin.verify_ledger().await?.confirm_replicas().await;
         if cluster.has_rebooted.load(Ordering::Relaxed)
             && has_reply_with(cluster, "v1/status", &["onesum confirm"]).await
