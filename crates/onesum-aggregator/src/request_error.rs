@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_state::StateError;
+use onesum_protocol::{Credential, RoundNumber, Task};
+use onesum_state::{StateError, WallClock};
 use tokio::time::{Instant, timeout};
 
 use crate::error::AggregatorError;
@@ -89,6 +89,19 @@ pub(crate) async fn apply_storage_timeout<T>(
     operation: impl Future<Output = T>,
 ) -> RequestResult<T> {
     StorageBudget::default().apply_timeout(operation).await
+}
+
+/// Refuses a `credential` whose delegated key has expired.
+pub(crate) fn check_credential_expiry(
+    task: &Task,
+    credential: &Credential,
+    wall_clock: &WallClock,
+) -> RequestResult<()> {
+    if task.is_credential_expired(credential, wall_clock().as_secs()) {
+        let detail = "the key that issued the credential has expired; enrol the device again";
+        return Err(RequestError::new(ErrorCode::CredentialExpired, detail));
+    }
+    Ok(())
 }
 
 /// The part of [`STORAGE_TIMEOUT`] that a request has left.

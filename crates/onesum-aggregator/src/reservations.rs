@@ -1,6 +1,6 @@
 //! Answers the devices that have planned an upload, and records the answers in the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +15,40 @@ use tokio::time::sleep;
 use crate::check_in::CheckIns;
 use crate::error::Result;
 use crate::lifecycle::Unready;
-use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+use crate::request_error::{
+    RequestError, RequestResult, apply_storage_timeout, check_credential_expiry,
+};
 use crate::round::{GrantDecision, GrantRequest, Grants, Offer, compute_closing_time_ms};
 
 /// How often a round that is closing early is checked for devices that have yet to upload.
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The holder of the lock writes the ledger for all requests that wait.
-type SharedGrants = Arc<tokio::sync::Mutex<Grants>>;
+/// What the requests for one round share.
+pub(crate) struct RoundRequests {
+    /// The holder of the lock writes the ledger for all requests that wait.
+    grants: tokio::sync::Mutex<Grants>,
+    /// The number of requests in progress, for each device that has one.
+    request_counts: Mutex<HashMap<DeviceId, u32>>,
+}
+
+/// Counts a request in [`RoundRequests::request_counts`] until it is dropped.
+struct WaitingRequest<'a>(&'a RoundRequests, DeviceId);
+
+impl<'a> WaitingRequest<'a> {
+    fn new(requests: &'a RoundRequests, device_id: DeviceId) -> Self {
+        *requests.request_counts.lock().entry(device_id).or_default() += 1;
+        Self(requests, device_id)
+    }
+}
+
+impl Drop for WaitingRequest<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.request_counts.lock();
+        if let Some(count @ 2..) = counts.remove(&self.1) {
+            counts.insert(self.1, count - 1);
+        }
+    }
+}
 
 pub(crate) struct Reserver {
     pub process: ProcessId,
@@ -30,7 +56,7 @@ pub(crate) struct Reserver {
     pub ledger: Arc<dyn Ledger>,
     pub revocations: Arc<Revocations>,
     pub failures: FailureLog,
-    pub rounds: Mutex<BTreeMap<RoundNumber, SharedGrants>>,
+    pub rounds: Mutex<BTreeMap<RoundNumber, Arc<RoundRequests>>>,
 }
 
 impl Reserver {
@@ -55,6 +81,11 @@ impl Reserver {
             .ok_or_else(|| refuse_reservation(round))?;
         let announced = (self.check_ins.announcements.get(round)).ok_or(Unready::NotAnnounced)?;
         let device_id = (request.verify(&head.trust.task, round)).map_err(Problem::from)?;
+        check_credential_expiry(
+            &head.trust.task,
+            &request.credential,
+            &self.check_ins.wall_clock,
+        )?;
         if !announced.round.is_selected(device_id) {
             return Err(Problem::from(EntryError::NotSelected).into());
         }
@@ -97,8 +128,9 @@ impl Reserver {
         device_id: DeviceId,
         window: UploadWindow,
     ) -> Result<bool> {
-        let shared = self.get_grants(round.number());
-        let mut grants = shared.lock().await;
+        let requests = self.get_requests(round.number());
+        let _waiting = WaitingRequest::new(&requests, device_id);
+        let mut grants = requests.grants.lock().await;
         loop {
             let head = self.check_ins.view.wait_for(|_| true).await;
             let Some(offer) = self.find_offer(&head, round.number()) else {
@@ -112,8 +144,7 @@ impl Reserver {
                 device_id,
                 window,
                 is_sampled: round.task().is_selected_at(sample_ppm, &seed, device_id),
-                // `self.rounds` has one reference, and each request another.
-                waiting_count: Arc::strong_count(&shared) as u32 - 1,
+                waiting_count: requests.request_counts.lock().len() as u32,
             };
             match grants.decide(&head, &offer, request) {
                 GrantDecision::Grant => return Ok(true),
@@ -128,8 +159,8 @@ impl Reserver {
     async fn release_hold(&self) -> Result<()> {
         let view = &self.check_ins.view;
         let round = view.wait_for(|_| true).await.open_round();
-        let shared = self.get_grants(round);
-        let grants = shared.lock().await;
+        let requests = self.get_requests(round);
+        let grants = requests.grants.lock().await;
         let head = view.wait_for(|_| true).await;
         let (Some(offer), Ok(log)) = (self.find_offer(&head, round), view.get_log(round)) else {
             return Ok(());
@@ -168,12 +199,16 @@ impl Reserver {
             .find(|offer| offer.round == round && round >= head.open_round())
     }
 
-    fn get_grants(&self, round: RoundNumber) -> SharedGrants {
+    fn get_requests(&self, round: RoundNumber) -> Arc<RoundRequests> {
         let open_round = self.check_ins.view.head().map(|head| head.open_round());
         let mut rounds = self.rounds.lock();
         rounds.retain(|&round, _| Some(round) >= open_round);
-        let create_grants = || Arc::new(Grants::new(self.process).into());
-        Arc::clone(rounds.entry(round).or_insert_with(create_grants))
+        Arc::clone(rounds.entry(round).or_insert_with(|| {
+            Arc::new(RoundRequests {
+                grants: Grants::new(self.process).into(),
+                request_counts: Mutex::default(),
+            })
+        }))
     }
 }
 

@@ -21,7 +21,7 @@ use crate::commit::{CommitQueue, Membership, Pacing, Receipts, UploadFailure};
 use crate::error::AggregatorError;
 use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
-use crate::request_error::{RequestError, RequestResult, StorageBudget};
+use crate::request_error::{RequestError, RequestResult, StorageBudget, check_credential_expiry};
 use crate::round::{RoundTimer, UploadLosses, get_deadline_ms};
 
 /// Uploads make a node read the ledger once in this time for each node, so that the ledger's load does
@@ -197,11 +197,7 @@ impl Submissions {
         let arrival = arrival?;
         let round_with_model = announced.round.clone().with_model(model);
         (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
-        let unix_seconds = (self.wall_clock)().as_secs();
-        if (announced.round.task()).is_credential_expired(&entry.credential, unix_seconds) {
-            let detail = "the key that issued the credential has expired; enrol the device again";
-            return Err(RequestError::new(ErrorCode::CredentialExpired, detail));
-        }
+        check_credential_expiry(announced.round.task(), &entry.credential, &self.wall_clock)?;
         if let Some(receipt) = self.check_revocation(round, entry, budget).await? {
             return Ok(receipt);
         }

@@ -24,7 +24,7 @@ pub(crate) struct GrantRequest {
     pub window: UploadWindow,
     /// Whether the device is below [`Cohort::get_sample_ppm`](super::cohort::Cohort::get_sample_ppm).
     pub is_sampled: bool,
-    /// The requests for this round that are in progress at this node, including this one.
+    /// The devices with a request for this round in progress at this node, including this one.
     pub waiting_count: u32,
 }
 

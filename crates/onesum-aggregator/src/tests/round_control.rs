@@ -154,6 +154,24 @@ async fn concurrent_requests_at_several_nodes_get_no_more_than_the_quota() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn concurrent_repeats_of_one_request_take_one_reservation() {
+    let cluster = Cluster::new(2);
+    (cluster.edit_map(|map| map.task.target_member_count = Some(1_100))).await;
+    let node = cluster.start_node().await;
+    let device = derive_device(&cluster, 0);
+    // The repeats queue behind the write of the first device's hold.
+    let first_device = derive_device(&cluster, 1);
+    let requests = (std::iter::once(&first_device).chain([&device; 200]))
+        .map(|device| reserve(&cluster, &node, device, (FIRST, 0), 0));
+    assert_eq!(futures::future::join_all(requests).await, [None; 201]);
+    let head = cluster.read_head().await;
+    let shares = head.reservations[&FIRST].value.shares.values();
+    // The second write may count the first device, whose reply is in progress.
+    let grant_count: u32 = shares.map(|share| share.grant_count).sum();
+    assert!((2..=3).contains(&grant_count), "{grant_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn by_default_a_round_that_is_filling_is_extended_and_a_futile_one_is_aborted() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;

@@ -10,12 +10,12 @@ use onesum_client::{
 };
 use onesum_cluster::{Backend, Deployment, Enroller, InitOptions, LinkOptions};
 use onesum_enrolment::IssuerKeys;
-use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Credential, Device, Receipt};
+use onesum_protocol::api::{ErrorCode, build_reservation_path};
+use onesum_protocol::{Credential, Device, Document, Receipt, Reservation, UploadWindow};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use crate::harness::{FLOOR, Service, build_options};
-use crate::support::get_program;
+use crate::support::{build_http_client, get_program};
 
 const SERVER: &str = "enrolment-0";
 const KEYS_PATH: &str = "task/enrolment-0/secrets/issuer.key";
@@ -151,6 +151,33 @@ async fn devices_enrol_through_a_kill_and_keep_their_ids_through_every_change_of
     wait_until_async("the aggregators know the key", async || {
         let error = service.submit_zeros(&stolen).await.unwrap_err();
         error.code() == Some(ErrorCode::CredentialExpired)
+    })
+    .await;
+
+    let window = UploadWindow {
+        start_in_ms: 0,
+        start_offset_ms: 0,
+        length_ms: 1_000,
+    };
+    let number = cohort.round.number();
+    let reservation = Reservation::sign(cohort.round.task(), number, window, &device);
+    let url = service
+        .get_url()
+        .join(&build_reservation_path(number))
+        .unwrap();
+    // Each aggregator learns of the key by itself.
+    wait_until_async("the reservation is refused", async || {
+        let request = build_http_client(service.cluster.get_trust())
+            .put(url.clone())
+            .body(reservation.to_bytes());
+        request
+            .send()
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+            .contains("credential_expired")
     })
     .await;
 
