@@ -14,7 +14,8 @@ use onesum_protocol::testing::Fixture;
 static TASKS: LazyLock<[Fixture; 2]> = LazyLock::new(|| {
     let first = &FIXTURES[3];
     let version = first.define_task(1, "de", |spec| spec.arm = "trial:0-0.5".parse().ok());
-    [first, &first.for_versions(&[version])].map(|task| task.reshape_task(9, |spec| spec.dimension += 1))
+    [first, &first.for_versions(&[version])]
+        .map(|task| task.reshape_task(9, |spec| spec.dimension += 1))
 });
 
 onesum_fuzz::define_target!(TASKS.iter().flat_map(list_seeds), check_input);
@@ -29,7 +30,10 @@ fn list_seeds(fixture: &Fixture) -> [Vec<u8>; 2] {
         round_settings: Fixture::ROUND_SETTINGS,
         versions: task.versions().into(),
     };
-    [serde_json::to_vec(&entry).unwrap(), TaskVersions(entry.versions).to_bytes()]
+    [
+        serde_json::to_vec(&entry).unwrap(),
+        TaskVersions(entry.versions).to_bytes(),
+    ]
 }
 
 fn check_input(input: &[u8]) {
@@ -40,7 +44,10 @@ fn check_input(input: &[u8]) {
             None => verify_entry_reply(file_trust, &id, 200, input).ok(),
         };
         for spec in trust.iter().flat_map(|trust| trust.task.list_specs()) {
-            assert_eq!((spec.id(), get_task_name(spec)), (task.id(), get_task_name(task)));
+            assert_eq!(
+                (spec.id(), get_task_name(spec)),
+                (task.id(), get_task_name(task))
+            );
             assert!(spec.parameters().min_member_count >= onesum_protocol::MIN_MEMBER_COUNT);
         }
     }
