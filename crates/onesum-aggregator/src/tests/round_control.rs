@@ -1,12 +1,17 @@
 //! Targets, reservations and extensions, at several nodes.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use onesum_protocol::api::{self, CheckInReply, ErrorCode};
 use onesum_protocol::{
     AbortReason, Device, Document, ModelAssignment, ModelDigest, Reservation, RoundNumber,
     RoundPlan, Signed, UploadWindow,
 };
+use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_until_async;
+use tokio::time::sleep;
 
 use super::harness::{Cluster, Phone, ROUND_DURATION, TestNode, crash, get_code, send};
 use crate::round::get_deadline_ms;
@@ -159,11 +164,25 @@ async fn concurrent_repeats_of_one_request_take_one_reservation() {
     (cluster.edit_map(|map| map.task.target_member_count = Some(1_100))).await;
     let node = cluster.start_node().await;
     let device = derive_device(&cluster, 0);
-    // The repeats queue behind the write of the first device's hold.
     let first_device = derive_device(&cluster, 1);
-    let requests = (std::iter::once(&first_device).chain([&device; 200]))
-        .map(|device| reserve(&cluster, &node, device, (FIRST, 0), 0));
-    assert_eq!(futures::future::join_all(requests).await, [None; 201]);
+    let requests = [&device; 200].map(|device| reserve(&cluster, &node, device, (FIRST, 0), 0));
+    let commits = (node.faults).inject_always(Fault::BlockAfter, |call| {
+        call.matches(CallKind::Commit, "reservations")
+    });
+    // The repeats queue behind the write for the first device.
+    let send_repeats = async {
+        commits.wait_until_triggered().await;
+        let release_commits = async {
+            sleep(Duration::from_millis(500)).await;
+            commits.release().await;
+        };
+        tokio::join!(join_all(requests), release_commits).0
+    };
+    let codes = tokio::join!(
+        reserve(&cluster, &node, &first_device, (FIRST, 0), 0),
+        send_repeats
+    );
+    assert_eq!(codes, (None, vec![None; 200]));
     let head = cluster.read_head().await;
     let shares = head.reservations[&FIRST].value.shares.values();
     // The second write may count the first device, whose reply is in progress.
