@@ -100,14 +100,14 @@ fn killed_phones_join_a_published_round() {
     });
 
     // The aggregator that holds half of an upload is lost for good.
-    let upload_url = displaced.list_requests("PUT", "")[0].0.to_owned();
+    let upload_url = displaced.list_requests("PUT", "/updates/")[0].0.to_owned();
     let mut urls = cluster.get_aggregator_urls().into_iter();
     let lost_index = urls
         .position(|url| upload_url.starts_with(url.as_str()))
         .unwrap();
     cluster.kill(&format!("aggregator-{lost_index}")).unwrap();
     displaced.run_until("saved");
-    assert_ne!(displaced.list_requests("PUT", "")[1].0, upload_url);
+    assert_ne!(displaced.list_requests("PUT", "/updates/")[1].0, upload_url);
 
     close_first_round(&cluster);
     runtime
@@ -185,7 +185,7 @@ fn killed_phones_join_a_published_round() {
         );
     }
     assert_eq!(
-        unaware.list_requests("PUT", "").len(),
+        unaware.list_requests("PUT", "/updates/").len(),
         1,
         "{:#?}",
         unaware.log
