@@ -184,10 +184,11 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
             && count_replies(is_state_vote) >= 6
     })
     .await;
-    cluster.start_all().unwrap();
-    run.assert_exit_code(1).await;
+    // An aggregator that starts now may see the fork and halt the task, so the run need not end.
+    workspace.copy_history("0.jsonl", "fork.jsonl", RoundNumber(2));
+    drop(run);
 
-    let report = workspace.check_histories("0.jsonl", 1).await;
+    let report = workspace.check_histories("fork.jsonl", 1).await;
     assert_violation(&report, Promise::P3, "2 member sets were certified");
     assert_violation(&report, Promise::P3, "the key of a second set");
     assert_violation(

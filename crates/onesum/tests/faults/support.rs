@@ -11,9 +11,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use onesum_cluster::{Cluster, InitOptions};
+use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_sim::checker::{CheckReport, Promise};
-use onesum_sim::history::{Event, read_history};
+use onesum_sim::history::{Event, RunEnd, read_history};
 use program::get_program;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -66,6 +67,20 @@ impl Workspace {
         run.assert_exit_code(expected_exit_code).await;
         serde_json::from_slice(&fs::read(self.directory.path().join("check.json")).unwrap())
             .unwrap()
+    }
+
+    /// Copies the complete lines of a history that may still be growing, and ends the copy with `round`.
+    pub fn copy_history(&self, source: &str, destination: &str, round: RoundNumber) {
+        let mut bytes = fs::read(self.directory.path().join(source)).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').unwrap() + 1);
+        let end = Event::End(RunEnd {
+            shard: "0/1".parse().unwrap(),
+            first_round: round,
+            last_round: round,
+        });
+        serde_json::to_writer(&mut bytes, &end).unwrap();
+        bytes.push(b'\n');
+        fs::write(self.directory.path().join(destination), bytes).unwrap();
     }
 
     /// Reads the complete lines of a history that may still be growing.
