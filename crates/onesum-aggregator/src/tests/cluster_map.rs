@@ -45,7 +45,7 @@ async fn every_earlier_schedule_version_needs_a_migration() {
         .unwrap()
         .value)
         .to_vec();
-    for version in [1, 2, 3, 4, 5, 6, 8] {
+    for version in [1, 2, 3, 4, 5, 6, 7, 9] {
         schedule[4] = version;
         let put = Transaction::new().put(keys::SCHEDULE, schedule.clone());
         let _unconditional = cluster.ledger.commit(put).await.unwrap();
@@ -54,8 +54,8 @@ async fn every_earlier_schedule_version_needs_a_migration() {
             .unwrap_err()
         {
             StateError::UnmigratedLedger if version < 6 => {}
-            StateError::UnreleasedLedger if version == 6 => {}
-            StateError::CorruptRecord { .. } if version > 7 => {}
+            StateError::UnreleasedLedger if (6..=7).contains(&version) => {}
+            StateError::CorruptRecord { .. } if version > 8 => {}
             error => panic!("version {version}: {error}"),
         }
     }
