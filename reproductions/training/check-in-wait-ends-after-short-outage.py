@@ -18,6 +18,7 @@ OUTAGE_SECONDS = 30
 class ProxyHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         proxy, status, body = self.server, 503, b""
+        request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         proxy.check_in_count += "check-in" in self.path
         if not proxy.outage_end_time and (
             proxy.check_in_count > 1 if IS_CONTROL else "/models/" in self.path
@@ -26,7 +27,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         with suppress(OSError):
             if time.monotonic() > proxy.outage_end_time:
                 connection = http.client.HTTPConnection(HOST, BASE_PORT)
-                connection.request("GET", self.path)
+                connection.request(self.command, self.path, request_body or None)
                 response = connection.getresponse()
                 status, body = response.status, response.read()
             self.send_response(status)
@@ -34,6 +35,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(body)
             proxy.has_served_schedule |= status == 200
+
+    do_PUT = do_GET
 
     def log_message(self, *_):
         pass

@@ -65,6 +65,7 @@ class ZonedDeployment(Deployment):
     def start_service(self):
         super().start_service()
         self.wait_until_healthy()
+        self.run("pin-genesis", self.directory, *(f"--url={url}" for url in self.urls))
         enroller = onesum.Enroller(self.directory)
         self.devices = enroller.enroll_devices(MEMBER_COUNT, self.root / "devices")
         return self
