@@ -142,7 +142,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
     let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
     workspace.expect_success(ABANDON_COMMAND);
-    assert_eq!(read_versions(), (8, 7));
+    assert_eq!(read_versions(), (8, 5));
 
     // As after a crash before the last write, or after the restore of an old snapshot.
     let migrated = hash_files(&workspace);
@@ -153,7 +153,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     for expected in ["Start every node", "up to date"] {
         let output = workspace.expect_success("migrate task");
         assert!(output.contains(expected), "{output}");
-        assert_eq!(read_versions(), (8, 7));
+        assert_eq!(read_versions(), (8, 5));
         assert_eq!(hash_files(&workspace), migrated);
     }
 }
