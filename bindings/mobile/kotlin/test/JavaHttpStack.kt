@@ -25,6 +25,7 @@ class JavaHttpStack(
     override fun send(request: HttpRequest): HttpReply {
         val publisher =
             request.bodyPath?.let(::File)?.let { file ->
+                if ("/updates/" !in request.url) return@let BodyPublishers.ofFile(file.toPath())
                 val stream = BodyPublishers.ofInputStream { wrapUpload(FileInputStream(file), file.length()) }
                 BodyPublishers.fromPublisher(stream, file.length())
             }
