@@ -210,7 +210,7 @@ impl Deployment {
         }
     }
 
-    async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
+    pub(crate) async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
         for placement in self.spec.topology.select_nodes(Role::Aggregator) {
             let node = self.spec.describe_node(placement)?;

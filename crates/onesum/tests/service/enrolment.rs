@@ -163,7 +163,10 @@ async fn devices_enrol_through_a_kill_and_keep_their_ids_through_every_change_of
     let reservation = Reservation::sign(cohort.round.task(), number, window, &device);
     let url = service
         .get_url()
-        .join(&build_reservation_path(number))
+        .join(
+            &(service.cluster.get_trust().build_base_path().unwrap()
+                + &build_reservation_path(number)),
+        )
         .unwrap();
     // Each aggregator learns of the key by itself.
     wait_until_async("the reservation is refused", async || {
