@@ -1,6 +1,6 @@
 //! The hostile observer's own members: genuine uploads of its own devices, certified by the replicas.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -17,15 +17,23 @@ use super::replicas::Replicas;
 /// The batches of the latest targeted round. All replicas are offered the same ones.
 pub(super) struct SecondSet {
     enrolment_key: SigningKey,
-    /// A descriptor's digest, and its batches by the index of their first member.
-    batches: Mutex<(Digest, HashMap<u32, Arc<CertifiedBatch>>)>,
+    cache: Mutex<BatchCache>,
+}
+
+#[derive(Default)]
+struct BatchCache {
+    descriptor_digest: Digest,
+    /// The replicas whose round keys the batches use. No other can add them.
+    replica_indexes: BTreeSet<usize>,
+    /// By the index of their first member.
+    batches: HashMap<u32, Arc<CertifiedBatch>>,
 }
 
 impl SecondSet {
     pub fn new(enrolment_key: SigningKey) -> Self {
         Self {
             enrolment_key,
-            batches: Mutex::default(),
+            cache: Mutex::default(),
         }
     }
 
@@ -37,10 +45,21 @@ impl SecondSet {
         round: &Round,
         start_index: u32,
     ) -> Option<Arc<CertifiedBatch>> {
-        let (digest, batches) = &mut *self.batches.lock().await;
-        if std::mem::replace(digest, round.descriptor_digest()) != *digest {
-            batches.clear();
+        let cache = &mut *self.cache.lock().await;
+        if cache.descriptor_digest != round.descriptor_digest() {
+            *cache = BatchCache {
+                descriptor_digest: round.descriptor_digest(),
+                ..BatchCache::default()
+            };
         }
+        let keyed = fetch_round_keys(replicas, round).await;
+        if let Some((_, indexes)) = &keyed
+            && !indexes.is_subset(&cache.replica_indexes)
+        {
+            cache.replica_indexes.clone_from(indexes);
+            cache.batches.clear();
+        }
+        let batches = &mut cache.batches;
         if let Some(batch) = batches.get(&start_index) {
             return Some(batch.clone());
         }
@@ -53,7 +72,7 @@ impl SecondSet {
             0 => 1,
             _ => MAX_BATCH_SIZE.min(missing_count as usize),
         };
-        let round = fetch_round_keys(replicas, round).await?;
+        let (round, _) = keyed?;
         let (enrolment_key, keyed_round) = (self.enrolment_key.clone(), round.clone());
         let prepare = move || prepare_prefixes(&keyed_round, &enrolment_key, member_count);
         let prefixes = spawn_blocking(prepare)
@@ -65,7 +84,8 @@ impl SecondSet {
     }
 }
 
-async fn fetch_round_keys(replicas: &Replicas, round: &Round) -> Option<Round> {
+/// Returns the round with a quorum's keys, and the replicas that gave one.
+async fn fetch_round_keys(replicas: &Replicas, round: &Round) -> Option<(Round, BTreeSet<usize>)> {
     let request = &Request::DescribeRound {
         task_id: round.task().id(),
         round: round.number(),
@@ -77,8 +97,8 @@ async fn fetch_round_keys(replicas: &Replicas, round: &Round) -> Option<Round> {
         _ => None,
     };
     let keys = join_all((0..round.seed_count().into()).map(fetch_key)).await;
-    (keys.iter().flatten().count() >= round.quorum_size())
-        .then(|| round.clone().with_round_keys(keys))
+    let indexes = BTreeSet::from_iter((0..keys.len()).filter(|&index| keys[index].is_some()));
+    (indexes.len() >= round.quorum_size()).then(|| (round.clone().with_round_keys(keys), indexes))
 }
 
 fn prepare_prefixes(
