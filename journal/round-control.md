@@ -60,7 +60,7 @@ Reservations cost about 330 ledger writes for a round of 1,700, at three nodes. 
 
 ## Real processes
 
-The ignored service test `supply` compresses the day into 20 rounds of 12 s, with a target of 1,100, from 6,400 phones a round to 1,600. **It has not yet run to its end.**
+The ignored service test `supply` compresses the day into 20 rounds of 12 s, with a target of 1,100, from 6,400 phones a round to 1,600. Its one complete run passed: 18 rounds had 1,087 to 1,151 members, through the crash of an aggregator. The earlier runs follow.
 On a 32-core host with a load average of 70 to 330, two runs failed: check-ins queued for up to 20 s, and 92 reserved uploads of one run missed their window of 2.4 s.
 Three changes followed, whose separate gains were not measured: fewer writes of the sample under a queue, a hold with 1 s of padding, and a client that subtracts the time of its reservation.
 A third run, at a load average of 80 to 100, was stopped after five rounds. They had 1,077 to 1,103 members, no upload failed, and the median check-in took 8 to 19 ms.
