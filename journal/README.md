@@ -144,6 +144,7 @@ Read these first. They explain most of the design.
 - [routine-check](routine-check.md): The routine check's sample
 - [scaling](scaling.md): Scaling on one host
 - [secrets-and-swap](secrets-and-swap.md): Keeping secrets out of swap
+- [seed-check](seed-check.md): The seed check, the column weights and the validator
 - [send-queue](send-queue.md): The client's send queue
 - [separate-machines](separate-machines.md): Running on separate machines
 - [simulated-load](simulated-load.md): Load in the deterministic simulation

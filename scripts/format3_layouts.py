@@ -461,9 +461,10 @@ def list_error_terms() -> Iterator[tuple[str, Fraction, float]]:
         Fraction(1, prime) ** FOLD_COUNT,
         59.9,
     )
+    # The batch and the single check each have 3 weights that can hide it, and share 2 of them.
     yield (
         "online: a false link share passes a replica",
-        Fraction(3, prime) ** FOLD_COUNT,
+        2 * Fraction(3, prime) ** FOLD_COUNT - Fraction(2, prime) ** FOLD_COUNT,
         56,
     )
     yield "online: an invalid proof passes a batch of 32", Fraction(2 * 32, 2**128), 122

@@ -169,9 +169,14 @@ fn run_replicas(
         CheckedSeeds::open_envelope(&header, index, &keys[index], &upload.envelopes[index])
     };
     let seeds = measure("open envelope", RUN_COUNT, || open_seeds(0))?;
-    measure("check seeds", RUN_COUNT, || {
-        checker.check_seeds(&proof, &seeds)
-    })?;
+    for length in [1, 8, BATCH_LENGTH] {
+        measure(&format!("check seeds of {length}"), RUN_COUNT, || {
+            let mut batch = checker.start_batch();
+            (0..length).try_for_each(|_| batch.add_upload(&proof, &seeds))?;
+            assert!(batch.finalize().is_empty());
+            Ok::<_, Rejection>(())
+        })?;
+    }
     // The last scalar is no part of the transcript, so this proof decodes and is invalid.
     let mut invalid = upload.proof.clone();
     invalid[round.proof_size() - 32] ^= 1;

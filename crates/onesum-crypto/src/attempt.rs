@@ -16,7 +16,7 @@ use crate::prover::run_prover;
 use crate::round::{RoundParameters, UploadId, compute_member_digest};
 use crate::sampling::sample_binomial;
 use crate::seeds::select_seeds;
-use crate::shares::{ShareSum, expand_seed};
+use crate::shares::{Share, ShareSum, expand_seed};
 use crate::update::CommittedUpdate;
 
 /// The proof of this attempt would leak. Repeat it with the next `attempt_index`.
@@ -127,7 +127,7 @@ impl<'a> UploadAttempt<'a> {
     pub fn create_body_generator(&self) -> BodyGenerator<'a> {
         let mut total = ShareSum::new(&self.id.round.layout);
         for (index, seed) in self.seeds.iter().enumerate() {
-            total.add_sum(&ShareSum::from_seed(&self.id, index, seed));
+            total.add_share(&Share::new(&self.id, index, seed));
         }
         self.attach_noise(total)
     }

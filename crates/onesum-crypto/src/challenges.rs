@@ -54,6 +54,7 @@ impl Transcript {
 }
 
 /// The challenges after the header.
+#[derive(Clone)]
 pub(crate) struct Matrices {
     transcript: Transcript,
     layout: Layout,
@@ -85,6 +86,7 @@ impl Matrices {
 }
 
 /// The challenges after the auxiliary commitments.
+#[derive(Clone)]
 pub(crate) struct Challenges {
     transcript: Transcript,
     pub matrices: Matrices,

@@ -12,6 +12,7 @@ use curve25519_dalek::Scalar;
 
 use crate::carry::{CheckMatrix, DIGIT_FACTORS};
 use crate::challenges::{Challenges, FingerprintWeights, Transcript};
+use crate::column_weights::Columns;
 use crate::group::scalars::{
     BiasedInteger, Row, Words, add_scaled_row, add_words, add_wrapping, bias_integer,
     compute_power_of_two, convert_biased_integer, convert_integer, multiply_rows, multiply_wide,
@@ -20,7 +21,7 @@ use crate::group::scalars::{
 };
 use crate::keystream::Keystream;
 use crate::layout::Layout;
-use crate::link::{Columns, GAMMA_COUNT, INTEGER_BIAS};
+use crate::link::{GAMMA_COUNT, INTEGER_BIAS};
 use crate::proof::Proof;
 use crate::range::combine_range_rows;
 use crate::simd::dispatch;

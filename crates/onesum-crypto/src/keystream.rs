@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use aes::Aes256Enc;
-use aes::cipher::{KeyIvInit, StreamCipher};
+use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use bytemuck::Pod;
 use hpke::rand_core::utils::next_word_via_fill;
 use hpke::rand_core::{TryCryptoRng, TryRng};
@@ -36,6 +36,11 @@ impl Keystream {
     /// Overwrites `values` with the next little-endian integers.
     pub fn fill<T: Pod>(&mut self, values: &mut [T]) {
         self.0.write_keystream(bytemuck::cast_slice_mut(values));
+    }
+
+    /// Discards the next `size` bytes.
+    pub(crate) fn skip_bytes(&mut self, size: usize) {
+        self.0.seek(self.0.current_pos::<u64>() + size as u64);
     }
 }
 

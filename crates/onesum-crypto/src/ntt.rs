@@ -63,7 +63,19 @@ impl Twiddles {
 
     /// See [`transform_forward`].
     pub fn transform_forward(&self, values: &mut [u32]) {
-        dispatch!(|simd| run_forward(Modulus::new(simd, self.prime), self, values));
+        self.transform_prefix(values, values.len());
+    }
+
+    /// Like [`Self::transform_forward`], if all but the first `length` coefficients are taken as zero.
+    /// A layer whose upper operands are zero only copies the lower ones.
+    pub fn transform_prefix(&self, values: &mut [u32], length: usize) {
+        let group_length = (length.max(2 * MAX_LANES).next_power_of_two()).min(values.len());
+        values[length..group_length].fill(0);
+        for start in (group_length..values.len()).step_by(group_length) {
+            values.copy_within(..group_length, start);
+        }
+        let first_level = (values.len() / group_length).ilog2();
+        dispatch!(|simd| run_forward(Modulus::new(simd, self.prime), self, values, first_level));
     }
 
     /// See [`transform_inverse`].
@@ -73,13 +85,19 @@ impl Twiddles {
 }
 
 #[inline(always)]
-fn run_forward<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [u32]) {
+fn run_forward<S: Simd>(
+    modulus: Modulus<S>,
+    twiddles: &Twiddles,
+    values: &mut [u32],
+    first_level: u32,
+) {
     let network = Network::<S, FORWARD> { modulus, twiddles };
     let long_layer_count = count_long_layers::<S>(values);
-    if long_layer_count % 2 == 1 {
-        network.run_first_layer(values);
+    let single_layer_count = (long_layer_count - first_level) % 2;
+    if single_layer_count == 1 {
+        network.run_one_layer(values, 1 << first_level);
     }
-    for level in (long_layer_count % 2..long_layer_count).step_by(2) {
+    for level in (first_level + single_layer_count..long_layer_count).step_by(2) {
         network.run_two_layers(values, 1 << level);
     }
     network.run_short_layers(values);
@@ -98,7 +116,7 @@ fn run_inverse<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [
         network.run_two_layers(values, 1 << level);
     }
     if long_layer_count % 2 == 1 {
-        network.run_first_layer(values);
+        network.run_one_layer(values, 1);
     }
     for values in values.chunks_exact_mut(S::LANES) {
         simd.store(values, simd.reduce_once(simd.load(values), modulus.q));
@@ -125,18 +143,22 @@ struct Network<'a, S: Simd, const IS_FORWARD: bool> {
 }
 
 impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
+    /// Runs the layer of `group_count` groups.
     #[inline(always)]
-    fn run_first_layer(self, values: &mut [u32]) {
+    fn run_one_layer(self, values: &mut [u32], group_count: usize) {
         let simd = self.modulus.simd;
-        let factor = self.load_factor(1);
-        let (low, high) = values.split_at_mut(values.len() / 2);
-        for (low, high) in low
-            .chunks_exact_mut(S::LANES)
-            .zip(high.chunks_exact_mut(S::LANES))
-        {
-            let [x, y] = self.apply_butterfly([simd.load(low), simd.load(high)], factor);
-            simd.store(low, x);
-            simd.store(high, y);
+        let half_length = values.len() / group_count / 2;
+        for (group, index) in values.chunks_exact_mut(2 * half_length).zip(group_count..) {
+            let factor = self.load_factor(index);
+            let (low, high) = group.split_at_mut(half_length);
+            for (low, high) in low
+                .chunks_exact_mut(S::LANES)
+                .zip(high.chunks_exact_mut(S::LANES))
+            {
+                let [x, y] = self.apply_butterfly([simd.load(low), simd.load(high)], factor);
+                simd.store(low, x);
+                simd.store(high, y);
+            }
         }
     }
 
@@ -307,6 +329,23 @@ mod tests {
             .iter()
             .map(|value| prime.multiply(*value, degree as u32));
         assert!(expected.eq(values));
+    }
+
+    #[test]
+    fn transform_of_a_prefix_equals_that_of_its_padding_on_every_backend() {
+        let (mut rng, prime) = (StdRng::seed_from_u64(1), PRIMES[0]);
+        let random = Vec::from_iter((0..4096).map(|_| rng.random_range(0..4 * prime.value)));
+        for backend in Backend::list_supported() {
+            for length in [1, 256, 512, 768, 2048, 2304, 4096] {
+                let [mut actual, mut expected] = [random.clone(), random.clone()];
+                expected[length..].fill(0);
+                transform_forward(prime, &mut expected);
+                backend.run_scoped(|| Twiddles::get(prime).transform_prefix(&mut actual, length));
+                for (actual, expected) in actual.into_iter().zip(expected) {
+                    assert_eq!(actual % prime.value, expected % prime.value);
+                }
+            }
+        }
     }
 
     #[test]

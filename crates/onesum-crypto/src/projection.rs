@@ -13,7 +13,6 @@ use crate::tile::TILE_LENGTH;
 pub(crate) const PROJECTION_LENGTH: usize = 256;
 pub(crate) const GROUP_LENGTH: usize = 4;
 pub(crate) const GROUP_COUNT: usize = PROJECTION_LENGTH / GROUP_LENGTH;
-pub(crate) const PATTERN_COUNT: usize = 256;
 
 /// The product of the matrix and one row of a message.
 pub(crate) type Projection = [i64; PROJECTION_LENGTH];

@@ -12,13 +12,14 @@ use crate::buffer::{Buffer, collect_buffer};
 use crate::carry::{CHECK_WORD_COUNT, CheckMatrix, DIGIT_FACTORS};
 use crate::challenges::{Challenges, FingerprintWeights, Matrices};
 use crate::claim::Claim;
+use crate::column_weights::Columns;
 use crate::constant_time::{compute_square_root, declassify, is_less};
 use crate::group::scalars::{Row, Words, add_wrapping, convert_integer, sample_row, to_scalar};
 use crate::group::{Point, encode_points};
 use crate::header::create_body_hasher;
 use crate::keystream::Keystream;
 use crate::link::{
-    Columns, GAMMA_COUNT, INTEGER_BIAS, add_packed_integers, compute_syndrome_shares, project_masks,
+    GAMMA_COUNT, INTEGER_BIAS, add_packed_integers, compute_syndrome_shares, project_masks,
 };
 use crate::projection::{PROJECTION_LENGTH, Projection, write_projections};
 use crate::proof::Proof;
@@ -67,9 +68,7 @@ pub(crate) fn run_prover(
         (attempt.seeds.iter().enumerate()).map(|(index, seed)| Share::new(id, index, seed)),
     );
     let mut total = ShareSum::new(layout);
-    shares
-        .iter()
-        .for_each(|share| total.add_sum(&share.released));
+    shares.iter().for_each(|share| total.add_share(share));
     let mut message = attempt.attach_noise(total);
     let mut proof = write_header(attempt, &mut message, body, observe_step);
 
@@ -310,7 +309,7 @@ fn write_masked_integers(
 fn write_shares(challenges: &Challenges, columns: &Columns, shares: &[Share], proof: &mut Proof) {
     let round = proof.id.round;
     let (layout, combinations) = (&round.layout, challenges.matrices.sample_combinations());
-    let keys = Vec::from_iter(shares.iter().map(|share| &*share.released.key));
+    let keys = Vec::from_iter(shares.iter().map(|share| &*share.key));
     proof
         .link_shares
         .copy_from_slice(&project_masks(&round, columns, &keys));

@@ -8,7 +8,7 @@ use crate::errors::{Rejection, SeedError};
 use crate::group::scalars::{Words, is_canonical};
 use crate::round::RoundParameters;
 use crate::seeds::CheckedSeeds;
-use crate::shares::ShareSum;
+use crate::shares::{Share, ShareSum};
 
 /// For each seed index that one replica holds, the sum over a set of members. It is erased on drop.
 ///
@@ -42,7 +42,7 @@ impl ReplicaSum {
     pub fn add_seeds(&mut self, seeds: &CheckedSeeds) -> Result<(), SeedError> {
         self.check_holder(&seeds.header.id.round, seeds.replica_index)?;
         for (sum, (seed_index, seed)) in self.sums.iter_mut().zip(seeds.list_seeds()) {
-            sum.add_sum(&ShareSum::from_seed(&seeds.header.id, seed_index, seed));
+            sum.add_share(&Share::new(&seeds.header.id, seed_index, seed));
         }
         Ok(())
     }

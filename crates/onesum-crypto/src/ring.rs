@@ -12,7 +12,7 @@ use crate::modular::{Coefficient, Modulus, multiply_residues, scale_residues};
 use crate::ntt::Twiddles;
 use crate::prime::{PRIMES, Prime};
 use crate::simd::{Simd, dispatch};
-use crate::tile::RESIDUE_MASK;
+use crate::tile::{PRODUCTS_PER_SUM, RESIDUE_MASK};
 
 pub(crate) const MAX_PRIME_COUNT: usize = 21;
 
@@ -160,14 +160,7 @@ fn sum_vector_products<S: Simd, const COUNT: usize>(
     rows: [&[u32]; COUNT],
     values: &[u32],
 ) -> [i128; COUNT] {
-    /// A product is below 2^60, so this many fit a 64-bit lane.
-    const PRODUCTS_PER_SUM: usize = 16;
-
-    let (zero, one, length) = (
-        [simd.splat(0); 2],
-        simd.splat(1),
-        PRODUCTS_PER_SUM * S::LANES,
-    );
+    let (zero, length) = ([simd.splat(0); 2], PRODUCTS_PER_SUM * S::LANES);
     let mut totals = [[zero; 2]; COUNT];
     for (chunk_index, values) in values.chunks_exact(length).enumerate() {
         for (totals, row) in totals.iter_mut().zip(rows) {
@@ -180,22 +173,12 @@ fn sum_vector_products<S: Simd, const COUNT: usize>(
                     simd.load(&values[start..]),
                 );
             }
-            for (total, half) in totals.iter_mut().zip(simd.split_wide(sums)) {
-                *total = simd.multiply_add_wide(*total, half, one);
-            }
+            *totals = simd.add_wide(*totals, sums);
         }
     }
     let mut products = [0; COUNT];
     for (product, totals) in products.iter_mut().zip(totals) {
-        for (total_index, total) in totals.into_iter().enumerate() {
-            for (half_index, half) in simd.split_wide(total).into_iter().enumerate() {
-                let sum: u64 = bytemuck::cast_slice::<_, u32>(&[half])
-                    .iter()
-                    .map(|lane| u64::from(*lane))
-                    .sum();
-                *product += i128::from(sum) << (32 * (total_index + half_index));
-            }
-        }
+        *product = simd.sum_wide(totals).cast_signed();
     }
     products
 }

@@ -8,11 +8,11 @@ use zeroize::Zeroizing;
 
 use crate::challenges::{Challenges, FingerprintWeights};
 use crate::claim::Claim;
+use crate::column_weights::Columns;
 use crate::errors::RandomnessError;
 use crate::group::scalars::{Words, add_scaled_row, reduce_sums, sample_wide_weights, to_words};
 use crate::group::{Addend, Generators, Point, decode_addends, multiply_public_scalars};
 use crate::keystream::{Keystream, derive_digest, draw_randomness};
-use crate::link::Columns;
 use crate::proof::Proof;
 use crate::round::RoundParameters;
 use crate::row_sums::RowSums;
@@ -91,6 +91,11 @@ impl BatchVerifier {
     pub fn add_proof(&mut self, proof: &ExpandedProof) {
         let equation = self.build_equation(proof);
         self.equations.push(equation);
+    }
+
+    /// Makes the proof at `index` count as invalid, because its upload failed another check.
+    pub fn exclude_proof(&mut self, index: usize) {
+        self.equations[index] = None;
     }
 
     /// Returns the verdict on every proof. One invalid proof among `n` costs `log2(n)` more

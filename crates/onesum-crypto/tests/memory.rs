@@ -75,8 +75,7 @@ fn each_role_stays_within_its_memory() {
             body,
         )
     });
-    // Without AVX2, the validator has two lookup tables of 256 KiB.
-    run_within("a validator", 600_000, || {
+    run_within("a validator", 300_000, || {
         let mut validator = BodyValidator::new(&proof).unwrap();
         validator.update(&body);
         validator.finalize().unwrap()
@@ -91,11 +90,13 @@ fn each_role_stays_within_its_memory() {
     });
     let verdict = run_within("a batch of 32 proofs", 12_000_000, || {
         let mut verifier = BatchVerifier::new(&round).unwrap();
+        let mut batch = checker.start_batch();
         for _ in 0..32 {
             let proof = ExpandedProof::new(proof.clone());
-            checker.check_seeds(&proof, &open_seeds(0)).unwrap();
+            batch.add_upload(&proof, &open_seeds(0)).unwrap();
             verifier.add_proof(&proof);
         }
+        assert!(batch.finalize().is_empty());
         verifier.finalize()
     });
     let releases = [0, 1].map(|index| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::{BatchVerifier, ExpandedProof, RoundParameters, SeedChecker};
+use onesum_crypto::{BatchVerifier, ExpandedProof, RoundParameters, SeedBatch, SeedChecker};
 
 use crate::batch::{check_batch_size, hash_row_sums};
 use crate::upload::decode_proof;
@@ -48,6 +48,7 @@ impl BatchSigner<'_> {
         let mut verifier = verifies_proofs
             .then(|| BatchVerifier::new(&parameters))
             .transpose()?;
+        let mut seed_batch = self.seed_checker.start_batch();
         let (mut device_ids, mut accepted_indexes, mut rejections) =
             (BTreeSet::new(), Vec::new(), Vec::new());
         for (upload, index) in uploads.into_iter().zip(0_u8..) {
@@ -55,7 +56,7 @@ impl BatchSigner<'_> {
             let is_entry_valid = (are_entries_valid || round.validate_entry(entry).is_ok())
                 && device_ids.insert(entry.device_id());
             let verdict = match is_entry_valid {
-                true => self.check_seeds(&parameters, &upload),
+                true => self.check_seeds(&parameters, &upload, &mut seed_batch),
                 false => Err(UploadRejection::Entry),
             };
             match verdict {
@@ -68,13 +69,19 @@ impl BatchSigner<'_> {
                 Err(rejection) => rejections.push((index, rejection)),
             }
         }
-        let verdict = verifier.map(BatchVerifier::finalize);
-        for &position in verdict
-            .iter()
-            .flat_map(|verdict| &verdict.invalid_indexes)
-            .rev()
-        {
-            rejections.push((accepted_indexes.remove(position), UploadRejection::Proof));
+        let unlinked_positions = seed_batch.finalize();
+        let verdict = verifier.map(|mut verifier| {
+            (unlinked_positions.iter()).for_each(|&position| verifier.exclude_proof(position));
+            verifier.finalize()
+        });
+        let invalid_positions =
+            (verdict.as_ref()).map_or(&unlinked_positions, |verdict| &verdict.invalid_indexes);
+        for position in invalid_positions.iter().rev() {
+            let rejection = match unlinked_positions.contains(position) {
+                true => UploadRejection::Seeds,
+                false => UploadRejection::Proof,
+            };
+            rejections.push((accepted_indexes.remove(*position), rejection));
         }
         rejections.sort_unstable_by_key(|&(index, _)| index);
 
@@ -99,6 +106,7 @@ impl BatchSigner<'_> {
         &self,
         parameters: &RoundParameters,
         upload: &UploadView,
+        seed_batch: &mut SeedBatch,
     ) -> Result<ExpandedProof, UploadRejection> {
         let member = &upload.member;
         let (proof, _) = decode_proof(
@@ -118,7 +126,7 @@ impl BatchSigner<'_> {
             },
         )?;
         let proof = ExpandedProof::new(proof);
-        match (self.seed_checker.check_seeds(&proof, &seeds)).map_err(UploadError::from) {
+        match (seed_batch.add_upload(&proof, &seeds)).map_err(UploadError::from) {
             Ok(()) => Ok(proof),
             Err(UploadError::Damaged) => Err(UploadRejection::Damaged),
             Err(UploadError::Invalid(_)) => Err(UploadRejection::Seeds),

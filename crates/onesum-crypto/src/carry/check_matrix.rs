@@ -3,9 +3,7 @@
 //! `Gamma` has random symbols, and `C` holds the balanced base-41 digits of `Gamma * A`. So the
 //! check words `C * x` are small enough for the proof, and recombine to `Gamma * A * x`.
 
-use super::{
-    CODE_LENGTH, MODULUS, get_twiddles, multiply_symbol_rows, reverse_index, sample_symbols,
-};
+use super::{CODE_LENGTH, MODULUS, combine_words, get_twiddles, reverse_index, sample_symbols};
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
 use crate::simd::dispatch;
@@ -38,11 +36,14 @@ impl Combinations {
         }))
     }
 
-    /// Returns `Gamma * symbols`, in constant time.
+    /// Returns `Gamma * symbols`, in constant time. The symbols need not be canonical.
     pub fn combine_symbols(&self, symbols: &[u32]) -> [u32; CODEWORD_COUNT] {
-        self.0
-            .each_ref()
-            .map(|row| multiply_symbol_rows(row, symbols))
+        // Four rows' sums fit the registers of AVX2.
+        let halves = [0, 1].map(|index| {
+            let rows = &self.0.as_chunks::<{ CODEWORD_COUNT / 2 }>().0[index];
+            dispatch!(|simd| combine_words(simd, rows, symbols))
+        });
+        bytemuck::cast(halves)
     }
 }
 

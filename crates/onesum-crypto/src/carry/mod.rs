@@ -22,7 +22,7 @@ use crate::constant_time::declassify_choice;
 use crate::keystream::Keystream;
 use crate::ntt::Twiddles;
 use crate::prime::Prime;
-use crate::simd::dispatch;
+use crate::simd::{Simd, dispatch};
 
 pub(crate) const MODULUS: u32 = 65_537;
 
@@ -50,27 +50,55 @@ pub(crate) fn compute_syndrome<T: Copy + Into<i64>>(
     collect_buffer((0..syndrome_length).map(|index| reduce_word(residues[reverse_index(index)])))
 }
 
-/// Samples uniform `symbols`. 65,537 divides 2^32 - 1, so only that word is rejected.
-pub(crate) fn sample_symbols(keystream: &mut Keystream, symbols: &mut [u32]) {
-    keystream.fill(symbols);
-    let largest_word =
-        dispatch!(|_simd| symbols.iter().fold(0, |largest, word| largest.max(*word)));
-    if declassify_choice(largest_word.ct_eq(&u32::MAX)) {
-        for word in symbols.iter_mut() {
-            while *word == u32::MAX {
-                keystream.fill(std::slice::from_mut(word));
-            }
+/// Samples a sequence of uniform symbols in parts. 65,537 divides 2^32 - 1, so only that word is rejected.
+pub(crate) struct SymbolStream {
+    words: Keystream,
+    /// What follows the whole sequence's words.
+    replacements: Keystream,
+}
+
+impl SymbolStream {
+    /// `open_stream` must return the same stream each time.
+    pub fn new(open_stream: impl Fn() -> Keystream, symbol_count: usize) -> Self {
+        let (words, mut replacements) = (open_stream(), open_stream());
+        replacements.skip_bytes(symbol_count * size_of::<u32>());
+        Self {
+            words,
+            replacements,
         }
     }
+
+    /// Writes words whose residues are the next symbols.
+    pub fn fill_words(&mut self, words: &mut [u32]) {
+        self.words.fill(words);
+        replace_rejected(&mut self.replacements, words);
+    }
+}
+
+/// Samples a whole sequence of uniform `symbols`.
+fn sample_symbols(keystream: &mut Keystream, symbols: &mut [u32]) {
+    keystream.fill(symbols);
+    replace_rejected(keystream, symbols);
     dispatch!(|_simd| for word in symbols.iter_mut() {
         *word = reduce_word(*word);
     });
 }
 
-/// Adds `addends` to `sums`, modulo 65,537.
+fn replace_rejected(keystream: &mut Keystream, words: &mut [u32]) {
+    let largest_word = dispatch!(|_simd| words.iter().fold(0, |largest, word| largest.max(*word)));
+    if declassify_choice(largest_word.ct_eq(&u32::MAX)) {
+        for word in words {
+            while *word == u32::MAX {
+                keystream.fill(std::slice::from_mut(word));
+            }
+        }
+    }
+}
+
+/// Adds `addends`, which need not be canonical, to the canonical `sums`, modulo 65,537.
 pub(crate) fn add_symbols(sums: &mut [u32], addends: &[u32]) {
     dispatch!(|_simd| for (sum, addend) in sums.iter_mut().zip(addends) {
-        *sum = reduce_word(*sum + addend);
+        *sum = reduce_word(*sum + (addend & 0xffff) + MODULUS - (addend >> 16));
     });
 }
 
@@ -117,6 +145,37 @@ fn multiply_symbol_rows(left: &[u32], right: &[u32]) -> u32 {
         }
         sum
     }))
+}
+
+/// Returns the inner product of `words` with each of the canonical `rows`, which are at least as long.
+#[inline(always)]
+fn combine_words<S: Simd, const COUNT: usize>(
+    simd: S,
+    rows: &[Vec<u32>; COUNT],
+    words: &[u32],
+) -> [u32; COUNT] {
+    let (vectors, zero) = (words.chunks_exact(S::LANES), [simd.splat(0); 2]);
+    let (length, mut sums) = (words.len() - vectors.remainder().len(), [zero; COUNT]);
+    let mut prefixes = [words; COUNT];
+    for (prefix, row) in prefixes.iter_mut().zip(rows) {
+        *prefix = &row[..length];
+    }
+    // A product is below 2^48, and a syndrome has at most 2^12 symbols.
+    for start in (0..length).step_by(S::LANES) {
+        let vector = simd.load(&words[start..]);
+        for (sums, row) in sums.iter_mut().zip(prefixes) {
+            *sums = simd.multiply_add_wide(*sums, vector, simd.load(&row[start..]));
+        }
+    }
+    let mut symbols = [0; COUNT];
+    for ((symbol, sums), row) in symbols.iter_mut().zip(sums).zip(rows) {
+        let mut sum = simd.sum_wide(simd.add_wide([zero; 2], sums)) as u64;
+        for (word, factor) in vectors.remainder().iter().zip(&row[length..]) {
+            sum += u64::from(*word) * u64::from(*factor);
+        }
+        *symbol = reduce_wide(sum);
+    }
+    symbols
 }
 
 /// 2^16 is -1 modulo 65,537.

@@ -155,3 +155,24 @@ fn symbols_have_one_encoding() {
         assert!(!decode_symbols(&altered, &mut decoded));
     }
 }
+
+#[test]
+fn a_stream_in_parts_replaces_a_rejected_word_by_the_word_after_the_sequence() {
+    const REJECTED_INDEX: usize = 768;
+
+    let open_stream = || Keystream::new("rejected word", b"", 1_806_519);
+    let mut words = [0; 1_002];
+    open_stream().fill(&mut words);
+    assert_eq!(words[REJECTED_INDEX], u32::MAX);
+    words.swap(REJECTED_INDEX, 1_001);
+    let (mut stream, mut parts) = (SymbolStream::new(open_stream, 1_001), [0; 1_001]);
+    parts
+        .chunks_mut(99)
+        .for_each(|part| stream.fill_words(part));
+    assert_eq!(parts, words[..1_001]);
+    let (mut whole, mut sums) = ([0; 1_001], [MODULUS - 1; 1_001]);
+    sample_symbols(&mut open_stream(), &mut whole);
+    assert_eq!(whole, parts.map(|word| word % MODULUS));
+    add_symbols(&mut sums, &parts);
+    assert_eq!(sums, whole.map(|symbol| (symbol + MODULUS - 1) % MODULUS));
+}

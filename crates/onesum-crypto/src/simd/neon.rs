@@ -3,7 +3,7 @@
 use std::arch::aarch64::*;
 use std::arch::is_aarch64_feature_detected;
 
-use super::Simd;
+use super::{Simd, WideTotals};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Neon(());
@@ -33,6 +33,43 @@ impl Simd for Neon {
     fn subtract(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
         // SAFETY: `self` proves that the processor has NEON.
         unsafe { vsubq_u32(left, right) }
+    }
+
+    #[inline(always)]
+    fn add_octets(self, left: [i32; 8], right: [i32; 8]) -> [i32; 8] {
+        let [a, b, c, d]: [uint32x4_t; 4] = bytemuck::cast([left, right]);
+        bytemuck::cast([self.add(a, c), self.add(b, d)])
+    }
+
+    #[inline(always)]
+    fn and(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
+        // SAFETY: `self` proves that the processor has NEON.
+        unsafe { vandq_u32(left, right) }
+    }
+
+    #[inline(always)]
+    fn shift_right(self, value: uint32x4_t, bit_count: u32) -> uint32x4_t {
+        // SAFETY: `self` proves that the processor has NEON.
+        unsafe { vshlq_u32(value, vdupq_n_s32(-bit_count.cast_signed())) }
+    }
+
+    #[inline(always)]
+    fn max(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
+        // SAFETY: `self` proves that the processor has NEON.
+        unsafe { vmaxq_u32(left, right) }
+    }
+
+    #[inline(always)]
+    fn add_wide(self, totals: WideTotals<Self>, sums: [uint32x4_t; 2]) -> WideTotals<Self> {
+        let [mut wrapped, zero, mut high, _]: [uint64x2_t; 4] = bytemuck::cast(totals);
+        for sum in sums {
+            // SAFETY: `self` proves that the processor has NEON.
+            unsafe {
+                wrapped = vaddq_u64(wrapped, vreinterpretq_u64_u32(sum));
+                high = vsraq_n_u64::<32>(high, vreinterpretq_u64_u32(sum));
+            }
+        }
+        bytemuck::cast([wrapped, zero, high, zero])
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! One lane in plain Rust. The compiler may vectorize the loops around it.
 
-use super::Simd;
+use super::{Simd, WideTotals};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Portable;
@@ -21,6 +21,28 @@ impl Simd for Portable {
     #[inline(always)]
     fn subtract(self, left: u32, right: u32) -> u32 {
         left.wrapping_sub(right)
+    }
+
+    #[inline(always)]
+    fn and(self, left: u32, right: u32) -> u32 {
+        left & right
+    }
+
+    #[inline(always)]
+    fn shift_right(self, value: u32, bit_count: u32) -> u32 {
+        value >> bit_count
+    }
+
+    #[inline(always)]
+    fn max(self, left: u32, right: u32) -> u32 {
+        std::hint::select_unpredictable(left < right, right, left)
+    }
+
+    #[inline(always)]
+    fn add_wide(self, totals: WideTotals<Self>, sums: [u32; 2]) -> WideTotals<Self> {
+        let ([wrapped, high], sum): ([u64; 2], u64) =
+            (bytemuck::cast(totals), bytemuck::cast(sums));
+        bytemuck::cast([wrapped.wrapping_add(sum), high + (sum >> 32)])
     }
 
     #[inline(always)]

@@ -3,9 +3,10 @@
 use super::harness::*;
 use crate::carry::{CODEWORD_COUNT, MODULUS, add_symbols, decode_symbols, encode_symbols};
 use crate::challenges::Challenges;
+use crate::column_weights::Columns;
 use crate::group::scalars::{add_words, add_wrapping, multiply_rows, to_words};
 use crate::link::{
-    Columns, GAMMA_COUNT, MaskedInteger, add_packed_integers, count_masked_integers, project_masks,
+    GAMMA_COUNT, MaskedInteger, add_packed_integers, count_masked_integers, project_masks,
 };
 use crate::prime::Prime;
 use crate::prover::Step;

@@ -11,6 +11,7 @@ mod proofs;
 mod results;
 mod rotations;
 mod rounds;
+mod seed_batches;
 mod seeds;
 mod sums;
 mod vectors;

@@ -5,7 +5,7 @@ use rand::prelude::*;
 use super::harness::*;
 use crate::buffer::Buffer;
 use crate::executor::Executor;
-use crate::shares::ShareSum;
+use crate::shares::{Share, ShareSum};
 use crate::*;
 use crate::{Backend, Restart};
 
@@ -191,7 +191,12 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
                 .iter_mut()
                 .step_by(layout.run_length())
                 .for_each(|value| *value = (3 * layout.noise_bound() as i64 * (sign | 1)) as i16);
-            let total = ShareSum::from_seed(&UploadId::new(&round, b"", &[0; 32]), 0, &[3; 32]);
+            let mut total = ShareSum::new(round.layout());
+            total.add_share(&Share::new(
+                &UploadId::new(&round, b"", &[0; 32]),
+                0,
+                &[3; 32],
+            ));
             let (slices, mut body) = (
                 Vec::from_iter(runs.iter().map(Vec::as_slice)),
                 vec![0; layout.body_size()],

@@ -4,7 +4,7 @@ use super::harness::*;
 use crate::carry::MODULUS;
 use crate::envelope::{EnvelopeContext, Seed};
 use crate::prover::Step;
-use crate::shares::Share;
+use crate::shares::{Share, ShareSum};
 use crate::*;
 
 /// One valid upload with its header and all of its seeds.
@@ -410,7 +410,8 @@ fn the_same_seeds_under_another_id_give_other_pads() {
             }
             _ => (),
         });
-        let sum = &share.released;
+        let mut sum = ShareSum::new(&fixture.layout);
+        sum.add_share(&share);
         let parts: [&[u8]; 5] = [
             bytemuck::cast_slice(&sum.key),
             bytemuck::cast_slice(&sum.blindings),

@@ -1,0 +1,340 @@
+//! Checks the link shares `t_j` of many uploads in one equation for each prime and fold. It runs in
+//! constant time.
+//!
+//! A fold combines the `c_i`, the blocks and all uploads' seeds under private weights. Its left side is
+//! then the inner product of `a` with the sum of each upload's `c * k(1 / X)`, which is added up by
+//! its evaluations. So an upload takes only forward transforms. See journal/seed-check.md.
+
+use subtle::{Choice, ConstantTimeEq};
+
+use crate::buffer::Buffer;
+use crate::column_weights::Columns;
+use crate::fold::{FOLD_COUNT, FoldedStripe, fold_residues, sample_fold_weights};
+use crate::keystream::Keystream;
+use crate::layout::Layout;
+use crate::link::{GAMMA_COUNT, LinkResidues};
+use crate::modular::{Coefficient, Modulus, add_products, scale_residues};
+use crate::prime::Prime;
+use crate::ring::{reduce_residues, sum_products};
+use crate::round::RoundParameters;
+use crate::simd::dispatch;
+use crate::tile::{RESIDUE_BITS, TILE_LENGTH};
+
+/// With at most this many primes, the sum is computed modulo each of them. That needs no inverse
+/// transform and no stored polynomial.
+const MAX_DIRECT_PRIME_COUNT: usize = 5;
+
+/// Otherwise it is computed once over the integers, from this many primes. Their product is about 2^120.
+const BASIS_LENGTH: usize = 4;
+
+/// The most uploads in one sum. A folded `c` has a norm below 2^72.3 and a folded key one below 2^40.3,
+/// if each is within 1.1 times the largest expected norm, which no choice of seeds changes. By the
+/// Cauchy-Schwarz inequality, the integers of a sum are then below 2^117.6.
+pub(crate) const MAX_UPLOAD_COUNT: usize = 32;
+
+/// The columns, the keys and their products are each divided by 2^32.
+const RADIX_POWER: u32 = 3;
+
+/// The weights that all uploads of a round share.
+pub(crate) struct LinkChecker {
+    pub round: RoundParameters,
+    folds: [Fold; FOLD_COUNT],
+}
+
+struct Fold {
+    gamma_weights: Buffer<i32>,
+    block_weights: Buffer<u32>,
+    /// For each index in a sum, and each seed that the replica holds.
+    seed_weights: Buffer<i32>,
+    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by prime. Empty for a direct check.
+    polynomials: Buffer<u32>,
+}
+
+/// Both sides of the equations, for some uploads.
+pub(crate) struct LinkSum {
+    /// The evaluations of the sum of `c * k(1 / X)`, below 2q, by fold and prime of the basis.
+    products: Buffer<u32>,
+    /// The folded claims, by prime and fold.
+    claims: Buffer<[i128; FOLD_COUNT]>,
+    upload_count: usize,
+    scratch: Scratch,
+}
+
+struct Scratch {
+    columns: Buffer<FoldedStripe>,
+    key: Buffer<i64>,
+    /// Two polynomials.
+    residues: Buffer<u32>,
+}
+
+impl LinkChecker {
+    pub fn new(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
+        let (layout, degree) = (&round.layout, round.layout.degree);
+        let mut keystream = Keystream::new("onesum v3 replica challenge", randomness, 0);
+        let seed_count = MAX_UPLOAD_COUNT * (round.seed_count - 1);
+        let folds = [(); FOLD_COUNT].map(|()| Fold {
+            gamma_weights: sample_fold_weights(degree, &mut keystream, GAMMA_COUNT),
+            block_weights: degree.sample_weights(&mut keystream, layout.block_count),
+            seed_weights: sample_fold_weights(degree, &mut keystream, seed_count),
+            polynomials: Buffer::new(count_stored_residues(layout)),
+        });
+        let mut checker = Self {
+            round: *round,
+            folds,
+        };
+        if !is_direct(layout) {
+            checker.fold_polynomials();
+        }
+        checker
+    }
+
+    /// The memory of a checker of `round`, in bytes.
+    pub fn get_memory_size(round: &RoundParameters) -> usize {
+        let layout = &round.layout;
+        let weight_count = GAMMA_COUNT + layout.block_count + MAX_UPLOAD_COUNT * round.seed_count;
+        size_of::<Self>()
+            + FOLD_COUNT * (weight_count + count_stored_residues(layout)) * size_of::<u32>()
+    }
+
+    /// Returns the empty sum.
+    pub fn create_sum(&self) -> LinkSum {
+        let layout = &self.round.layout;
+        let length = layout.degree.coefficient_count();
+        LinkSum {
+            products: Buffer::new(FOLD_COUNT * list_basis(layout).len() * length),
+            claims: Buffer::new(layout.prime_count),
+            upload_count: 0,
+            scratch: Scratch {
+                columns: Buffer::new(layout.stripe_count()),
+                key: Buffer::new(length),
+                residues: Buffer::new(2 * length),
+            },
+        }
+    }
+
+    /// Adds the claim that each of `claims`, by key, prime and block, is `<c_i, a_b * k_j>`.
+    ///
+    /// # Panics
+    ///
+    /// If `sum` already has [`MAX_UPLOAD_COUNT`] uploads.
+    pub fn add_upload(
+        &self,
+        sum: &mut LinkSum,
+        columns: &Columns,
+        keys: &[Buffer<i8>],
+        claims: &[LinkResidues],
+    ) {
+        let (layout, scratch) = (&self.round.layout, &mut sum.scratch);
+        let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
+        let products = sum.products.chunks_mut(basis.len() * length);
+        for (fold_index, (fold, products)) in self.folds.iter().zip(products).enumerate() {
+            let seed_weights = &fold.seed_weights[sum.upload_count * keys.len()..][..keys.len()];
+            for (&prime, sums) in layout.primes().iter().zip(sum.claims.iter_mut()) {
+                sums[fold_index] += fold.combine_claims(prime, seed_weights, claims);
+            }
+            for (folded, stripe) in scratch.columns.iter_mut().zip(columns.list_stripes()) {
+                dispatch!(|_simd| folded.fold_columns(stripe, &fold.gamma_weights));
+            }
+            dispatch!(|_simd| fold_keys(keys, seed_weights, &mut scratch.key));
+            for (&prime, products) in basis.iter().zip(products.chunks_mut(length)) {
+                scratch.add_correlation(layout, prime, products);
+            }
+        }
+        sum.upload_count += 1;
+    }
+
+    /// Returns whether the claims of `sum` hold, and empties it.
+    pub fn finalize_sum(&self, sum: &mut LinkSum) -> Choice {
+        let layout = &self.round.layout;
+        if is_direct(layout) {
+            self.subtract_evaluations(sum);
+        } else {
+            self.subtract_coefficients(sum);
+        }
+        let mut differences = 0;
+        for (prime, claims) in layout.primes().iter().zip(sum.claims.iter_mut()) {
+            for claim in std::mem::take(claims) {
+                differences |= prime.reduce_secret(claim);
+            }
+        }
+        sum.products.fill(0);
+        sum.upload_count = 0;
+        differences.ct_eq(&0)
+    }
+
+    fn fold_polynomials(&mut self) {
+        let layout = &self.round.layout;
+        let length = layout.degree.coefficient_count();
+        let (mut block, mut factors) = (Buffer::new(length), Buffer::new(length));
+        for &prime in layout.primes() {
+            let range = prime.index * length..(prime.index + 1) * length;
+            for block_index in 0..layout.block_count {
+                (self.round).sample_mask_polynomial(block_index, prime, &mut block);
+                for fold in &mut self.folds {
+                    let weight = fold.block_weights[block_index];
+                    factors.fill(prime.reduce_secret(i128::from(weight) << 32));
+                    let polynomial = &mut fold.polynomials[range.clone()];
+                    add_products(prime, polynomial, &block, &factors);
+                }
+            }
+            let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
+            // The cached table of each prime would stay in a replica's memory, which needs only the basis's.
+            let twiddles = layout.degree.compute_twiddles(prime);
+            for fold in &mut self.folds {
+                let polynomial = &mut fold.polynomials[range.clone()];
+                scale_residues(prime, polynomial, inverse_length);
+                twiddles.transform_inverse(polynomial);
+            }
+        }
+    }
+
+    /// Subtracts the left sides from the claims. The inner product of two polynomials is the mean of the
+    /// first one's values times the second one's values at the inverse points.
+    fn subtract_evaluations(&self, sum: &mut LinkSum) {
+        let layout = &self.round.layout;
+        let length = layout.degree.coefficient_count();
+        let block = &mut sum.scratch.residues[..length];
+        for (&prime, claims) in layout.primes().iter().zip(sum.claims.iter_mut()) {
+            let list_indexes = |fold_index| {
+                let start = (fold_index * layout.prime_count + prime.index) * length;
+                start..start + length
+            };
+            let factor = prime.compute_crt_factor(&[prime], length, RADIX_POWER - 1);
+            for fold_index in 0..FOLD_COUNT {
+                scale_residues(prime, &mut sum.products[list_indexes(fold_index)], factor);
+            }
+            let rows: [_; FOLD_COUNT] =
+                std::array::from_fn(|fold_index| &sum.products[list_indexes(fold_index)]);
+            for block_index in 0..layout.block_count {
+                self.round.sample_mask_polynomial(block_index, prime, block);
+                reduce_residues(prime, block);
+                dispatch!(|_simd| block.reverse());
+                let products = sum_products(rows, block).into_iter().zip(&self.folds);
+                for (claim, (product, fold)) in claims.iter_mut().zip(products) {
+                    *claim -= product * i128::from(fold.block_weights[block_index]);
+                }
+            }
+        }
+    }
+
+    /// Subtracts the left sides from the claims. With `Q` the basis's product and `t` the CRT term of its
+    /// prime `q`, an integer of the sum is `sum(t * Q / q) - quotient * Q`.
+    fn subtract_coefficients(&self, sum: &mut LinkSum) {
+        /// Columns whose terms stay in the cache for all primes.
+        const PART_LENGTH: usize = 4096;
+
+        let layout = &self.round.layout;
+        let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
+        let modulus: i128 = basis.iter().map(|prime| i128::from(prime.value)).product();
+        let cofactors = basis.iter().map(|prime| modulus / i128::from(prime.value));
+        let cofactors = Vec::from_iter(cofactors.chain([-modulus]));
+        let factors = Vec::from_iter(layout.primes().iter().map(|prime| {
+            std::array::from_fn::<_, { BASIS_LENGTH + 1 }, _>(|index| {
+                prime.reduce(cofactors[index])
+            })
+        }));
+        let quotients = &mut sum.scratch.residues[..PART_LENGTH];
+        let terms = sum.products.chunks_mut(BASIS_LENGTH * length);
+        for (fold_index, (fold, terms)) in self.folds.iter().zip(terms).enumerate() {
+            for (&prime, terms) in basis.iter().zip(terms.chunks_mut(length)) {
+                let factor = prime.compute_crt_factor(basis, length, RADIX_POWER - 1);
+                scale_residues(prime, terms, factor);
+                layout.degree.get_twiddles(prime).transform_inverse(terms);
+            }
+            for start in (0..length).step_by(PART_LENGTH) {
+                let [a, b, c, d] =
+                    std::array::from_fn(|index| &terms[index * length + start..][..PART_LENGTH]);
+                dispatch!(|_simd| write_quotients([a, b, c, d], quotients));
+                let operands = fold.polynomials.chunks(length).zip(&factors);
+                for (claims, (polynomial, factors)) in sum.claims.iter_mut().zip(operands) {
+                    let rows = [a, b, c, d, &*quotients];
+                    let products = sum_products(rows, &polynomial[start..][..PART_LENGTH]);
+                    for (product, factor) in products.into_iter().zip(factors) {
+                        claims[fold_index] -= product * i128::from(*factor);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Scratch {
+    /// Adds the evaluations of `columns * key(1 / X)` to `products`.
+    fn add_correlation(&mut self, layout: &Layout, prime: Prime, products: &mut [u32]) {
+        let (columns, key) = self.residues.split_at_mut(products.len());
+        let twiddles = layout.degree.get_twiddles(prime);
+        i64::write_residues(prime, &self.key, key);
+        twiddles.transform_forward(key);
+        // Reversing the evaluations replaces each point by its inverse.
+        dispatch!(|_simd| key.reverse());
+        for (folded, residues) in self.columns.iter().zip(columns.as_chunks_mut().0) {
+            dispatch!(|simd| folded.write_residues(Modulus::new(simd, prime), residues));
+        }
+        twiddles.transform_prefix(columns, layout.run_length());
+        add_products(prime, products, columns, key);
+    }
+}
+
+impl Fold {
+    /// Returns a weighted sum of the `claims` modulo `prime`. Its magnitude is below 2^62.
+    fn combine_claims(&self, prime: Prime, seed_weights: &[i32], claims: &[LinkResidues]) -> i128 {
+        let weigh_block = |(residues, weight): (&LinkResidues, &u32)| {
+            i128::from(fold_residues(residues, &self.gamma_weights)) * i128::from(*weight)
+        };
+        let weigh_seed = |(claims, weight): (&[LinkResidues], &i32)| {
+            let blocks = claims[prime.index * self.block_weights.len()..]
+                .iter()
+                .zip(self.block_weights.iter());
+            i128::from(prime.reduce_secret(blocks.map(weigh_block).sum())) * i128::from(*weight)
+        };
+        (claims.chunks(claims.len() / seed_weights.len()))
+            .zip(seed_weights)
+            .map(weigh_seed)
+            .sum()
+    }
+}
+
+fn is_direct(layout: &Layout) -> bool {
+    layout.prime_count <= MAX_DIRECT_PRIME_COUNT
+}
+
+/// Lists the primes modulo which a [`LinkSum`] holds its products.
+fn list_basis(layout: &Layout) -> &'static [Prime] {
+    match is_direct(layout) {
+        true => layout.primes(),
+        false => &layout.primes()[..BASIS_LENGTH],
+    }
+}
+
+/// Returns the length of [`Fold::polynomials`].
+fn count_stored_residues(layout: &Layout) -> usize {
+    usize::from(!is_direct(layout)) * layout.prime_count * layout.degree.coefficient_count()
+}
+
+/// Writes `sum(weights[j] * keys[j])`.
+#[inline(always)]
+fn fold_keys(keys: &[Buffer<i8>], weights: &[i32], sums: &mut [i64]) {
+    for (tile_index, sums) in sums.as_chunks_mut::<TILE_LENGTH>().0.iter_mut().enumerate() {
+        sums.fill(0);
+        for (key, weight) in keys.iter().zip(weights) {
+            let coefficients: &[i8; TILE_LENGTH] = &key.as_chunks().0[tile_index];
+            for (sum, coefficient) in sums.iter_mut().zip(coefficients) {
+                *sum += i64::from(*coefficient) * i64::from(*weight);
+            }
+        }
+    }
+}
+
+/// Rounds `sum(t / q)`, which is within 0.19 of an integer. Each `q` is within 0.3% of 2^30.
+#[inline(always)]
+fn write_quotients(terms: [&[u32]; BASIS_LENGTH], quotients: &mut [u32]) {
+    quotients.fill(1 << (RESIDUE_BITS - 2));
+    for terms in terms {
+        for (sum, term) in quotients.iter_mut().zip(terms) {
+            *sum += term >> 1;
+        }
+    }
+    for sum in quotients {
+        *sum >>= RESIDUE_BITS - 1;
+    }
+}
