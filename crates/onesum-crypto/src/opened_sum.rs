@@ -2,7 +2,7 @@
 
 use crate::executor::Executor;
 use crate::group::scalars::{Words, add_words, sample_wide_weights, subtract_words, widen_weight};
-use crate::group::{EncodedPoint, Generators, decode_addends, multiply_public_scalars};
+use crate::group::{AddendTable, EncodedPoint, Generators, Kernel, multiply_public_scalars};
 use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::result::CertifiedResult;
@@ -78,7 +78,8 @@ pub(crate) fn is_opening(
     rows: Vec<(Vec<&[i64]>, Words, u128)>,
     commitments: &[EncodedPoint],
 ) -> bool {
-    let Some(points) = decode_addends(commitments) else {
+    let kernel = Kernel::get_current();
+    let Some(points) = AddendTable::decode(kernel, commitments) else {
         return false;
     };
     let negated_weights = Vec::from_iter(
@@ -93,10 +94,6 @@ pub(crate) fn is_opening(
         }
     }
     scalars.extend(negated_weights);
-    let table = [
-        &Generators::get().list_addends(layout.row_length)[..=layout.row_length],
-        &points,
-    ]
-    .concat();
-    multiply_public_scalars(&table, &scalars).is_identity()
+    let [columns, blinding, _] = Generators::list_addends(kernel, layout.row_length);
+    multiply_public_scalars(&[columns, blinding, points.get_all()], &scalars).is_identity()
 }

@@ -14,6 +14,7 @@ use crate::challenges::{Challenges, FingerprintWeights, Matrices};
 use crate::claim::Claim;
 use crate::column_weights::Columns;
 use crate::constant_time::{compute_square_root, declassify, is_less};
+use crate::executor::Executor;
 use crate::group::scalars::{Row, Words, add_wrapping, convert_integer, sample_row, to_scalar};
 use crate::group::{Point, encode_points};
 use crate::header::create_body_hasher;
@@ -241,16 +242,20 @@ fn commit_auxiliary_rows(
         .iter()
         .map(|group| group.threshold)
         .fold(0, u128::max);
-    let word_points = table
-        .columns
-        .multiply_integer_rows(entries, max_threshold.isqrt());
+    let word_points = table.columns.multiply_integer_rows(
+        Executor::CurrentThread,
+        entries,
+        max_threshold.isqrt(),
+    );
     let mut points = Buffer::new(word_points.len() + range_pads.len() / row_length);
     points[..word_points.len()].copy_from_slice(&word_points);
     for (point, pads) in points[word_points.len()..]
         .iter_mut()
         .zip(range_pads[..RANGE_COUNT].chunks(row_length))
     {
-        *point = table.columns.multiply_scalars(pads);
+        *point = table
+            .columns
+            .multiply_scalars(Executor::CurrentThread, pads);
     }
     let blindings = sample_row(randomness, points.len());
     table.blinding_base.add_products(&mut points, &blindings);

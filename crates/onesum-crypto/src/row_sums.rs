@@ -3,7 +3,9 @@
 use std::fmt;
 
 use crate::errors::Rejection;
-use crate::group::{Addend, IDENTITY, Point, decode_addends, decode_points, encode_points};
+use crate::group::{
+    AddendTable, Addends, IDENTITY, Kernel, Point, add_tables, decode_points, encode_points,
+};
 use crate::header::{Header, compute_commitments_digest};
 use crate::keystream::derive_digest;
 use crate::layout::Layout;
@@ -47,7 +49,8 @@ impl RowSums {
         {
             return Err(Rejection::Damaged);
         }
-        self.add_addends(&decode_addends(commitments.as_chunks().0).ok_or(Rejection::Encoding)?);
+        let table = AddendTable::decode(Kernel::get_current(), commitments.as_chunks().0);
+        self.add_tables(&[table.ok_or(Rejection::Encoding)?.get_all()]);
         Ok(())
     }
 
@@ -63,10 +66,9 @@ impl RowSums {
         }
     }
 
-    pub(crate) fn add_addends(&mut self, addends: &[Addend]) {
-        for (sum, [plus, minus, cross, _]) in self.0.iter_mut().zip(addends) {
-            *sum = sum.add_affine(*plus, *minus, *cross);
-        }
+    /// Each of `tables` starts with the row commitments of one member.
+    pub(crate) fn add_tables(&mut self, tables: &[Addends]) {
+        add_tables(&mut self.0, tables);
     }
 }
 

@@ -5,6 +5,7 @@ use curve25519_dalek::Scalar;
 
 use crate::claim::Claim;
 use crate::constant_time::declassify;
+use crate::executor::Executor;
 use crate::group::encode_points;
 use crate::group::scalars::{
     Row, Words, add_multiple, multiply_rows, sample_row, subtract_words, to_scalar, to_words,
@@ -92,7 +93,9 @@ pub(crate) fn prove_claim(
         sample_row(randomness, row_length + 1),
         sample_row(randomness, 2),
     );
-    let mut mask_point = [table.columns.multiply_scalars(&mask[..row_length])];
+    let mut mask_point = [table
+        .columns
+        .multiply_scalars(Executor::CurrentThread, &mask[..row_length])];
     table
         .blinding_base
         .add_products(&mut mask_point, &mask[row_length..]);

@@ -17,15 +17,13 @@ use crate::errors::UpdateError;
 use crate::executor::Executor;
 use crate::group::scalars::{Words, to_words};
 use crate::group::{
-    Addend, EncodedPoint, FixedBase, Generators, IDENTITY, Point, SecretMultiplier, encode_points,
-    normalize_points, sum_buckets, write_signed_digits,
+    AddendTable, EncodedPoint, FixedBase, Generators, IDENTITY, MAX_DIGIT_BITS, Point,
+    SecretMultiplier, count_bucket_multiplications, encode_points, sum_buckets,
+    write_signed_digits,
 };
 use crate::keystream::{Keystream, derive_digest};
 use crate::layout::Layout;
 use crate::simd::dispatch;
-
-/// More buckets than those of this width leave the second-level cache.
-const MAX_DIGIT_BITS: u32 = 12;
 
 /// A device's multiples of the generators. They are public, and depend only on the layout.
 pub struct CommitmentTable {
@@ -33,7 +31,7 @@ pub struct CommitmentTable {
     digit_count: usize,
     digit_bits: u32,
     /// By slot, digit and column.
-    addends: Vec<Addend>,
+    addends: AddendTable,
     pub(crate) columns: SecretMultiplier,
     pub(crate) blinding_base: FixedBase,
     value_base: FixedBase,
@@ -57,40 +55,26 @@ impl CommitmentTable {
         // A value plus its offset has one more bit than the value.
         let sum_bits = layout.shape.value_bits + 1;
         let count_multiplications = |digit_count: &u32| {
-            7 * slot_count * layout.row_length * *digit_count as usize
-                + (9 << sum_bits.div_ceil(*digit_count))
+            let addend_count = slot_count * layout.row_length * *digit_count as usize;
+            count_bucket_multiplications(addend_count, sum_bits.div_ceil(*digit_count))
         };
         let digit_count = (sum_bits.div_ceil(MAX_DIGIT_BITS)..=sum_bits.div_ceil(2))
             .min_by_key(count_multiplications)
             .expect("the range is not empty");
         let digit_bits = sum_bits.div_ceil(digit_count);
         let generators = Generators::get();
-        let (mut points, mut exponent, mut addends) = (
-            generators.columns[..layout.row_length].to_vec(),
-            0,
-            Vec::new(),
-        );
-        for slot_index in 0..slot_count as u32 {
+        let columns = &generators.columns[..layout.row_length];
+        let exponents = Vec::from_iter((0..slot_count as u32).flat_map(|slot_index| {
             let slot_exponent = slot_index * layout.commitment_slot_bits();
-            points.iter_mut().for_each(|point| {
-                *point = point.multiply_by_power_of_two(slot_exponent - exponent)
-            });
-            exponent = slot_exponent;
-            let mut shifted = points.clone();
-            for digit_index in 0..digit_count {
-                let step = digit_index.min(1) * digit_bits;
-                shifted
-                    .iter_mut()
-                    .for_each(|point| *point = point.multiply_by_power_of_two(step));
-                addends.extend(normalize_points(&shifted));
-            }
-        }
+            (0..digit_count).map(move |digit_index| slot_exponent + digit_index * digit_bits)
+        }));
+        let executor = Executor::CurrentThread;
         Self {
             layout: *layout,
             digit_count: digit_count as usize,
             digit_bits,
-            addends,
-            columns: SecretMultiplier::new(&generators.columns[..layout.row_length]),
+            addends: AddendTable::from_shifts(executor, columns, &exponents),
+            columns: SecretMultiplier::new(executor, columns),
             blinding_base: FixedBase::new(generators.blinding),
             value_base: FixedBase::new(generators.value),
         }
@@ -98,7 +82,8 @@ impl CommitmentTable {
 
     /// Returns the field multiplications in the row commitments of one update, for a roofline.
     pub fn count_multiplications(&self) -> usize {
-        (self.layout.row_count() + 1) * (7 * self.addends.len() + (9 << self.digit_bits))
+        (self.layout.row_count() + 1)
+            * count_bucket_multiplications(self.addends.len(), self.digit_bits)
     }
 
     /// Commits to each of `values` under its blinding, in constant time.
@@ -177,7 +162,7 @@ impl CommitmentTable {
                 });
             }
         }
-        sum_buckets(&self.addends, &digits, 1 << (self.digit_bits - 1))
+        sum_buckets(&[self.addends.get_all()], &digits, self.digit_bits)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::claim::Claim;
 use crate::column_weights::Columns;
 use crate::errors::RandomnessError;
 use crate::group::scalars::{Words, add_scaled_row, reduce_sums, sample_wide_weights, to_words};
-use crate::group::{Addend, Generators, Point, decode_addends, multiply_public_scalars};
+use crate::group::{AddendTable, Generators, Kernel, Point, multiply_public_scalars};
 use crate::keystream::{Keystream, derive_digest, draw_randomness};
 use crate::proof::Proof;
 use crate::round::RoundParameters;
@@ -55,6 +55,7 @@ pub struct BatchVerdict {
 /// Verifies proofs under private weights that it draws. It keeps about 120 kB for each.
 pub struct BatchVerifier {
     round: RoundParameters,
+    kernel: Kernel,
     /// A digest of the private randomness and of every proof so far.
     state: Zeroizing<[u8; 32]>,
     /// `None` for a proof of another round, or with a point that does not decode.
@@ -69,7 +70,7 @@ struct Equation {
     /// The factor of `V`.
     value: Scalar,
     /// The proof's points, starting with its row commitments.
-    points: Vec<Addend>,
+    points: AddendTable,
     factors: Vec<Words>,
 }
 
@@ -82,6 +83,7 @@ impl BatchVerifier {
     pub(crate) fn with_randomness(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
         Self {
             round: *round,
+            kernel: Kernel::get_current(),
             state: Zeroizing::new(*randomness),
             equations: Vec::new(),
         }
@@ -103,16 +105,17 @@ impl BatchVerifier {
     pub fn finalize(self) -> BatchVerdict {
         let mut invalid_indexes =
             locate_invalid(self.equations.len(), |range| self.compute_residual(range));
-        let mut row_sums = RowSums::new(&self.round.layout);
+        let (mut row_sums, mut tables) = (RowSums::new(&self.round.layout), Vec::new());
         for (index, equation) in self.equations.iter().enumerate() {
             match equation {
                 None => invalid_indexes.push(index),
                 Some(equation) if !invalid_indexes.contains(&index) => {
-                    row_sums.add_addends(&equation.points)
+                    tables.push(equation.points.get_all());
                 }
                 Some(_) => (),
             }
         }
+        row_sums.add_tables(&tables);
         invalid_indexes.sort_unstable();
         BatchVerdict {
             invalid_indexes,
@@ -123,18 +126,10 @@ impl BatchVerifier {
     /// Returns the sum of the equations in `range`.
     pub(crate) fn compute_residual(&self, range: Range<usize>) -> Point {
         let row_length = self.round.layout.row_length;
-        let mut table = Generators::get().list_addends(row_length);
-        let mut scalars = vec![[0; 4]; table.len()];
+        let mut tables = Generators::list_addends(self.kernel, row_length).to_vec();
+        let mut scalars = vec![[0; 4]; row_length + 2];
         let (mut sums, mut value) = (vec![[0; 8]; row_length + 1], Scalar::ZERO);
-        let equations = self.equations[range].iter().flatten();
-        // Growing by doubling would take megabytes more of a replica's memory.
-        let point_count = equations
-            .clone()
-            .map(|equation| equation.points.len())
-            .sum();
-        table.reserve_exact(point_count);
-        scalars.reserve_exact(point_count);
-        for equation in equations {
+        for equation in self.equations[range].iter().flatten() {
             add_scaled_row(&mut sums, &equation.opening, equation.weights[0]);
             add_scaled_row(
                 &mut sums[row_length..],
@@ -142,12 +137,12 @@ impl BatchVerifier {
                 equation.weights[1],
             );
             value += equation.value;
-            table.extend(&equation.points);
+            tables.push(equation.points.get_all());
             scalars.extend(&equation.factors);
         }
         scalars[..=row_length].copy_from_slice(&reduce_sums(&sums));
         scalars[row_length + 1] = to_words(value);
-        multiply_public_scalars(&table, &scalars)
+        multiply_public_scalars(&tables, &scalars)
     }
 
     /// Returns the weights of the last proof's equations.
@@ -174,7 +169,7 @@ impl BatchVerifier {
             proof.step_commitments.as_flattened(),
             &proof.final_commitments,
         ];
-        let points = decode_addends(&encodings.concat())?;
+        let points = AddendTable::decode(self.kernel, &encodings.concat())?;
         let claim = Claim::derive(
             proof,
             challenges,

@@ -3,8 +3,6 @@
 use bytemuck::{Pod, Zeroable};
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
-use crate::buffer::{Buffer, collect_buffer};
-
 pub(crate) const LIMB_MASK: u64 = (1 << 51) - 1;
 
 /// The limbs of `4p`.
@@ -14,7 +12,8 @@ pub(crate) const SUBTRACTION_BIAS: [u64; 5] = {
     limbs
 };
 
-/// Arithmetic modulo `p = 2^255 - 19` on one or more lanes.
+/// Arithmetic modulo `p = 2^255 - 19` on one or more lanes. If two factors are sums or differences of
+/// `m` and `n` products, neither number may exceed 4, and `m * n` may not exceed 12.
 pub(crate) trait Field: Copy {
     fn splat(element: &Element) -> Self;
     fn add(self, other: Self) -> Self;
@@ -38,6 +37,11 @@ pub(crate) const CURVE_D: Element = multiply_elements(
 );
 pub(crate) const TWICE_CURVE_D: Element = multiply_elements(CURVE_D, Element::from_integer(2));
 pub(crate) const SQRT_MINUS_ONE: Element = Element::from_integer(2).raise_to_power(253, 5);
+/// `1 / sqrt(-1 - d)`, of either sign.
+pub(crate) const INVERSE_ROOT_OF_A_MINUS_D: Element = {
+    let [a, b, c, d, e] = CURVE_D.0;
+    Element([a + 1, b, c, d, e]).negate().raise_to_power(252, 3)
+};
 
 impl Element {
     const fn from_integer(value: u64) -> Self {
@@ -126,7 +130,7 @@ impl ConditionallySelectable for Element {
 }
 
 #[inline(always)]
-const fn propagate_carries([a, b, c, d, e]: [u128; 5]) -> Element {
+pub(super) const fn propagate_carries([a, b, c, d, e]: [u128; 5]) -> Element {
     let [a, b, c, d, e] = [
         (a as u64 & LIMB_MASK) + 19 * (e >> 51) as u64,
         (b as u64 & LIMB_MASK) + (a >> 51) as u64,
@@ -198,59 +202,4 @@ impl Field for Element {
             sum_limb_products([2 * a, 2 * b, c], [e, d, c]),
         ])
     }
-}
-
-#[inline(always)]
-fn square_and_multiply<F: Field>(mut base: F, square_count: u32, factor: F) -> F {
-    for _ in 0..square_count {
-        base = base.square();
-    }
-    base.multiply(factor)
-}
-
-/// Returns `base^((p - 5) / 8)`. `ones_n` is `base^(2^n - 1)`.
-#[inline(always)]
-pub(crate) fn raise_to_root_exponent<F: Field>(base: F) -> F {
-    let ones_2 = square_and_multiply(base, 1, base);
-    let ones_5 = square_and_multiply(square_and_multiply(ones_2, 2, ones_2), 1, base);
-    let ones_10 = square_and_multiply(ones_5, 5, ones_5);
-    let ones_25 = square_and_multiply(square_and_multiply(ones_10, 10, ones_10), 5, ones_5);
-    let ones_50 = square_and_multiply(ones_25, 25, ones_25);
-    let ones_125 = square_and_multiply(square_and_multiply(ones_50, 50, ones_50), 25, ones_25);
-    square_and_multiply(square_and_multiply(ones_125, 125, ones_125), 2, base)
-}
-
-fn raise_all_to_root_exponent(elements: &mut [Element]) {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = super::ifma::Ifma::detect() {
-        return ifma.raise_all_to_root_exponent(elements);
-    }
-    #[cfg(target_arch = "x86_64")]
-    if let Some(avx2) = super::avx2::Avx2::detect() {
-        return avx2.raise_all_to_root_exponent(elements);
-    }
-    for element in elements {
-        *element = raise_to_root_exponent(*element);
-    }
-}
-
-/// Returns `1 / sqrt(value)` of either sign, or zero if `value` is not a nonzero square.
-pub(crate) fn compute_inverse_roots(values: &[Element]) -> Buffer<Element> {
-    let cube = |value: Element| value.square().multiply(value);
-    let mut roots = collect_buffer(
-        values
-            .iter()
-            .map(|value| cube(*value).square().multiply(*value)),
-    );
-    raise_all_to_root_exponent(&mut roots);
-    for (root, value) in roots.iter_mut().zip(values) {
-        let candidate = root.multiply(cube(*value));
-        let product = candidate.square().multiply(*value);
-        *root = Element::conditional_select(&ZERO, &candidate, product.subtract(ONE).is_zero());
-        root.conditional_assign(
-            &candidate.multiply(SQRT_MINUS_ONE),
-            product.add(ONE).is_zero(),
-        );
-    }
-    roots
 }

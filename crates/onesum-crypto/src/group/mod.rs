@@ -3,25 +3,39 @@
 //! It serves only commitments and proofs. journal/public-norm-proof.md has its gain over that crate,
 //! and the tests compare the two on every backend.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
+// The loops of the kernels index several arrays of vectors, and must unroll.
+#![allow(clippy::needless_range_loop)]
+
+mod buckets;
+mod digits;
+mod encoding;
 mod field;
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+mod floating;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
-mod multiscalar;
+mod lanes;
+mod multiples;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 mod point;
 mod saturated;
 pub(crate) mod scalars;
+mod table;
 #[cfg(test)]
 mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
-pub(crate) use multiscalar::{
-    FixedBase, SecretMultiplier, multiply_public_scalars, sum_buckets, write_signed_digits,
+pub(crate) use buckets::{
+    MAX_DIGIT_BITS, count_bucket_multiplications, multiply_public_scalars, sum_buckets,
 };
-pub(crate) use point::{
-    Addend, EncodedPoint, IDENTITY, Point, decode_addends, decode_points, encode_points,
-    normalize_points,
-};
+pub(crate) use digits::write_signed_digits;
+pub(crate) use encoding::{EncodedPoint, decode_points, encode_points};
+pub(crate) use lanes::Kernel;
+pub(crate) use multiples::{FixedBase, SecretMultiplier};
+pub(crate) use point::{IDENTITY, Point};
+pub(crate) use table::{AddendTable, Addends, add_tables};
 
 use once_cell::race::OnceBox;
 
@@ -48,9 +62,8 @@ impl Generators {
     pub fn get() -> &'static Self {
         static GENERATORS: OnceBox<Generators> = OnceBox::new();
         GENERATORS.get_or_init(|| {
-            let encodings = &ENCODED_GENERATORS.as_chunks().0[..MAX_ROW_LENGTH + 2];
             let mut columns =
-                decode_points(encodings).expect("a test checks every embedded generator");
+                decode_points(get_encodings()).expect("a test checks every embedded generator");
             let (blinding, value) = (columns[MAX_ROW_LENGTH], columns[MAX_ROW_LENGTH + 1]);
             columns.truncate(MAX_ROW_LENGTH);
             Box::new(Self {
@@ -61,11 +74,18 @@ impl Generators {
         })
     }
 
-    /// Returns the first `row_length` of the `G_i`, then `H`, then `V`.
-    pub fn list_addends(&self, row_length: usize) -> Vec<Addend> {
-        let points = self.columns[..row_length]
-            .iter()
-            .chain([&self.blinding, &self.value]);
-        points.map(|point| point.to_addend()).collect()
+    /// Returns the first `row_length` of the `G_i`, then `H`, then `V`, as three parts.
+    pub fn list_addends(kernel: Kernel, row_length: usize) -> [Addends<'static>; 3] {
+        static TABLES: [OnceBox<AddendTable>; Kernel::COUNT] = [const { OnceBox::new() }; _];
+        let table = TABLES[kernel.get_index()].get_or_init(|| {
+            let table = AddendTable::decode(kernel, get_encodings());
+            Box::new(table.expect("a test checks every embedded generator"))
+        });
+        let last = MAX_ROW_LENGTH + 1;
+        [0..row_length, MAX_ROW_LENGTH..last, last..last + 1].map(|range| table.get_range(range))
     }
+}
+
+fn get_encodings() -> &'static [EncodedPoint] {
+    &ENCODED_GENERATORS.as_chunks().0[..MAX_ROW_LENGTH + 2]
 }

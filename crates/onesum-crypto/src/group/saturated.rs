@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::field::{Element, Field, LIMB_MASK};
+use super::lanes::{Lanes, MULTIPLE_COUNT, Vector};
 use super::scalars::multiply_wide;
 
 /// `2^256` modulo `p`.
@@ -14,14 +15,6 @@ const RADIX_RESIDUE: u64 = 38;
 pub(crate) struct Saturated(pub [u64; 4]);
 
 impl Saturated {
-    pub fn to_element(self) -> Element {
-        let [a, b, c, d] = self.0;
-        let [first, second, third, fourth] =
-            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39]
-                .map(|limb| limb & LIMB_MASK);
-        Element([first, second, third, fourth, d >> 12])
-    }
-
     /// Returns `words + overflow * 2^256`, for `overflow < 2^57`.
     #[inline(always)]
     fn reduce_overflow(mut words: [u64; 4], overflow: u64) -> Self {
@@ -83,4 +76,52 @@ impl Field for Saturated {
     fn square(self) -> Self {
         self.multiply(self)
     }
+}
+
+impl Lanes for Saturated {
+    type Vector = u64;
+    type Limbs = [u64; 4];
+
+    #[inline(always)]
+    fn encode_element(element: &Element) -> Self::Limbs {
+        Self::splat(element).0
+    }
+
+    #[inline(always)]
+    fn decode_element(&[a, b, c, d]: &Self::Limbs) -> Element {
+        let [first, second, third, fourth] =
+            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39]
+                .map(|limb| limb & LIMB_MASK);
+        Element([first, second, third, fourth, d >> 12])
+    }
+}
+
+impl Vector for u64 {
+    /// A mask for each candidate.
+    type Selector = [u64; MULTIPLE_COUNT];
+
+    #[inline(always)]
+    fn splat(word: u64) -> Self {
+        word
+    }
+
+    #[inline(always)]
+    fn select(mask: Self, unset: Self, set: Self) -> Self {
+        unset ^ (unset ^ set) & mask
+    }
+
+    /// The barrier keeps the compiler from turning the masks into branches.
+    #[inline(always)]
+    fn create_selector(index: Self) -> Self::Selector {
+        let get_mask = |candidate| (((index ^ candidate as u64).cast_signed() - 1) >> 63) as u64;
+        std::hint::black_box(std::array::from_fn(get_mask))
+    }
+
+    #[inline(always)]
+    fn look_up(masks: Self::Selector, candidates: &[u64; MULTIPLE_COUNT]) -> Self {
+        (candidates.iter().zip(masks)).fold(0, |word, (candidate, mask)| word | candidate & mask)
+    }
+
+    #[inline(always)]
+    fn transpose(_rows: &mut [Self]) {}
 }

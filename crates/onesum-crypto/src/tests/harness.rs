@@ -6,7 +6,7 @@ use rand::prelude::*;
 use crate::carry::{MODULUS, compute_encoded_size, decode_symbols, encode_symbols};
 use crate::executor::Executor;
 use crate::group::scalars::{Row, to_words};
-use crate::group::{Generators, Point, multiply_public_scalars};
+use crate::group::{Generators, Kernel, Point, multiply_public_scalars};
 use crate::prover::{Step, run_prover};
 use crate::*;
 
@@ -114,17 +114,19 @@ pub fn create_layout(
 
 /// Returns `scalar * G_column`, or `scalar * H` if `column` is the row length.
 pub fn multiply_generator(layout: &Layout, column: usize, scalar: Scalar) -> Point {
+    let mut scalars = vec![[0; 4]; layout.row_length + 2];
+    scalars[column] = to_words(scalar);
     multiply_public_scalars(
-        &Generators::get().list_addends(layout.row_length)[column..],
-        &[to_words(scalar)],
+        &Generators::list_addends(Kernel::get_current(), layout.row_length),
+        &scalars,
     )
 }
 
 /// Makes `points` the commitments to `rows`, however large their entries are.
 pub fn recommit_rows(rows: &[Row], points: &mut [Point]) {
-    let generators = Generators::get().list_addends(rows[0].len() - 1);
+    let generators = Generators::list_addends(Kernel::get_current(), rows[0].len() - 1);
     for (point, row) in points.iter_mut().zip(rows) {
-        *point = multiply_public_scalars(&generators, row);
+        *point = multiply_public_scalars(&generators[..2], row);
     }
 }
 
