@@ -5,7 +5,7 @@ LINT_ENVIRONMENT := $(TOOLS)/python-lint
 PYTHON_LINTERS := mypy==2.5.0 ruff==0.17.8
 TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
 INSTALL_ROOT := $(or $(CARGO_INSTALL_ROOT),$(CARGO_HOME),$(HOME)/.cargo)
-PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**' ':!:reproductions/**')
+PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**')
 PEERS_MANIFEST := benchmarks/peers/Cargo.toml
 FUZZ_MANIFEST := fuzz/Cargo.toml
 PYTHON_ENVIRONMENT := $(TOOLS)/python
@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-docs lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-system test-monitoring test-mobile test-aarch64 bench-mobile lint lint-docs lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -85,10 +85,10 @@ test-python: build-tests $(PYTHON_ENVIRONMENT)/installed
 	$(PYTHON_ENVIRONMENT)/bin/pytest bindings/python --numprocesses auto --maxprocesses 4 --dist loadfile
 	$(PYTHON_ENVIRONMENT)/bin/python -m mypy.stubtest onesum._native
 
-# Runs the scripts that show the known issues, and those that need real faults. Needs root and micromamba.
-test-reproductions: build-tests $(PYTHON_ENVIRONMENT)/installed
+# Runs deployments under real faults of disks, networks and users, and the known issues. Needs root.
+test-system: build-tests $(PYTHON_ENVIRONMENT)/installed
 	bindings/python/install-development-build $(PYTHON_ENVIRONMENT)
-	scripts/test-reproductions $(PYTEST_OPTIONS)
+	scripts/test-system $(PYTEST_OPTIONS)
 
 # Checks the enclave's dependencies, and that two clean builds give one measurement.
 test-enclave-build:
@@ -127,6 +127,7 @@ lint: $(LINT_ENVIRONMENT)/installed fuzz/Cargo.lock lint-python lint-docs
 lint-docs:
 	python3 scripts/check_links.py
 	python3 scripts/generate_journal_index.py --check
+	python3 scripts/generate_known_issues.py --check
 
 lint-python: $(PYTHON_ENVIRONMENT)/installed
 	MYPYPATH=bindings/python/python $(PYTHON_ENVIRONMENT)/bin/mypy --config-file bindings/python/pyproject.toml bindings/python examples/next-word

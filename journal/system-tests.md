@@ -25,3 +25,20 @@ Earlier entries name the scripts. Their scenarios are now in these modules of `t
 | `test_restores.py` | edited-list-drops-live-store, restore-ignores-store-changes-after-edit, emptied-stores-are-renumbered, old-backup-revives-removed-store, restore-revives-\*, recovery-refuses-added-store, lowered-retention-keeps-stale-mark, gap-hides-expired-rounds, restored-round-lacks-model-file, commands-succeed-\*, recovery-omits-unstartable-replicas |
 | `test_restore_tests.py` | drill-on-mounted-directories, drill-reaches-added-store, stopped-drill-erases-live-ratchet |
 | `test_name_resolution.py` | dead-nameserver-stops-service |
+
+## The remaining scripts
+
+Twenty-seven scripts still had seven harnesses of their own, and no runner passed `--control`. The runner read the README to learn which scripts must fail, and took any exit code 1 for the bug.
+They now use the same fixture. The control is a parameter, a known issue must raise `PromiseViolation`, and the README's table is generated from the markers.
+
+| Module | Scripts |
+|---|---|
+| `test_known_issues.py` | memory-image-publishes-twice, colluding-members-reveal-update, default-task-binds-no-model, repeated-value-leaks, device-snapshot-repeats-update |
+| `test_spill_disks.py` | hung-spill-disk-stays-ready, replaced-spill-disk-stays-unready, unmounted-spill-disk-restarts-node, full-spill-disk-traps-devices |
+| `test_ledger_links.py` | high-latency-shrinks-batches, slow-ledger-link |
+| `test_client_commands.py` | audit-believes-expiry, bundle-replacement, temporary-files-keep-keys, budget-option-resets-dishonest-share, check-in-wait-ends-after-short-outage |
+| `test_node_certificates.py` | etcd-certificate-has-every-role, removed-aggregator-keeps-access, public-certificate-procedure |
+| `test_systemd.py` | systemd-aggregator-cannot-read-manifest, recover-as-root-breaks-etcd, recover-as-root-breaks-sqlite |
+| `test_separate_hosts.py` | etcd-rejects-secondary-addresses, up-breaks-etcd-replacement, separate-hosts-copy-after-recovery |
+| `test_federations.py` | flower-sample-waits-for-dead-node, flower-trailing-frozen-tensor-is-refused |
+| `test_full_disk.py`, which existed | full-disk-blocks-expiry |

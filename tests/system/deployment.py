@@ -24,7 +24,6 @@ import onesum
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("ONESUM_BINARY", REPOSITORY / "target/debug/onesum")).resolve()
-# reproductions/test_scripts.py gives each worker the same ports.
 PORTS_PER_WORKER = 100
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "16400")) + PORTS_PER_WORKER * WORKER_INDEX
@@ -35,6 +34,16 @@ MEMBER_COUNT = 1000
 FIRST_RECOVERED_ROUND = 1_000_000_001
 TIMEOUT_SECONDS = 90
 STORE_NAMES = ["store-0", "store-1", "store-2"]
+DEFAULT_INIT_OPTIONS = {
+    "--dimension": DIMENSION,
+    "--round-seconds": 3600,
+    "--memory-budget-mib": 512,
+    "--staging-spill-mib": 0,
+}
+
+
+class PromiseViolation(AssertionError):
+    """The one failure that the test of a known issue expects."""
 
 
 def wait_until(predicate, description, timeout_seconds=TIMEOUT_SECONDS):
@@ -97,11 +106,15 @@ class Deployment:
     Commands run with the config of aggregator-0. Set ONESUM_KEEP_DIRECTORY to keep the files and logs.
     """
 
-    def __init__(self, *init_options, backend="local", hosts=None, source=None, port_offset=0):
+    directory_name = "task"
+
+    def __init__(
+        self, *init_options, backend="local", hosts=None, source=None, port_offset=0, schema=None
+    ):
         """`hosts` is the text of a hosts.toml. With `source`, the deployment gets that one's keys and
         configs without its data, and its ports move by `port_offset`."""
         self.root = Path(tempfile.mkdtemp(prefix="onesum-"))
-        self.directory, self.backup = self.root / "task", self.root / "backup"
+        self.directory, self.backup = self.root / self.directory_name, self.root / "backup"
         self.backend = "cluster" if hosts else backend
         self.processes, self.other_processes, self.devices = {}, [], []
         self.lock, self.is_closed = threading.Lock(), False
@@ -114,9 +127,15 @@ class Deployment:
                 shape = ["--hosts", self.root / "hosts.toml"]
             elif "--aggregators" not in init_options:
                 shape += ["--aggregators", 2]
-            options = f"--dimension {DIMENSION} --round-seconds 3600 --memory-budget-mib 512"
-            options += f" --staging-spill-mib 0 --base-port {BASE_PORT + port_offset}"
-            self.run("init", self.directory, *options.split(), *shape, *init_options)
+            defaults = DEFAULT_INIT_OPTIONS | {"--base-port": BASE_PORT + port_offset}
+            if schema:
+                del defaults["--dimension"]
+                defaults["--schema"] = self.root / "schema.json"
+                defaults["--schema"].write_text(schema.to_json())
+            shape += [
+                f"{key}={value}" for key, value in defaults.items() if key not in init_options
+            ]
+            self.run("init", self.directory, *shape, *init_options)
         self.host_directories = [self.directory]
         if hosts:
             self.host_directories = list(
@@ -282,10 +301,10 @@ class Deployment:
 
     # HTTP
 
-    def fetch_url(self, url):
-        """Returns the status and the body. The status is 0 without a reply."""
+    def fetch_url(self, url, timeout_seconds=15):
+        """Returns the status and the body. The status is 0 without a reply. `url` may be a request."""
         try:
-            with self.opener.open(url, timeout=15) as reply:
+            with self.opener.open(url, timeout=timeout_seconds) as reply:
                 return reply.status, reply.read().decode(errors="replace")
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
@@ -297,6 +316,17 @@ class Deployment:
         if not path.startswith("/"):
             path = f"/v2/tasks/{tomllib.loads(self.trust_path.read_text())['url_key']}/{path}"
         return self.fetch_url(self.urls[index] + path)
+
+    def send_upload(self, upload, index=0, timeout_seconds=30):
+        """Sends a prepared upload once, and returns the status."""
+        url, headers = self.urls[index] + upload.path, dict(upload.headers)
+        request = urllib.request.Request(url, upload.body, headers, method="PUT")
+        return self.fetch_url(request, timeout_seconds)[0]
+
+    def fetch_metric(self, name, index=0):
+        """Returns the sum of the metric's series."""
+        text = self.fetch_path("/metrics", index)[1]
+        return sum(map(float, re.findall(rf"(?m)^{name}(?:{{.*}})? (\S+)$", text)))
 
     def fetch_final_code(self, path, index=0):
         """Returns "ok" or the error code of the first reply that is not a server error."""
@@ -443,6 +473,23 @@ class Deployment:
     def create_client(self):
         return onesum.Client(self.trust_path, self.urls, retry_timeout=TIMEOUT_SECONDS)
 
+    def enroll_devices(self, count):
+        return onesum.Enroller(self.directory).enroll_devices(count, self.root / "devices")
+
+    def submit_updates(self, devices, updates, round_number, model=None):
+        client = self.create_client()
+
+        def submit_update(device, update):
+            return client.submit(device, update, model=model, round_number=round_number)
+
+        with ThreadPoolExecutor(250) as pool:
+            list(pool.map(submit_update, devices, updates))
+
+    def fetch_sum(self, round_number):
+        """Closes the round, and returns its audited sum."""
+        self.run_admin("close", round_number)
+        return self.create_client().audit_round(round_number, timeout=TIMEOUT_SECONDS).sum
+
     def fill_round(self, member_count=MEMBER_COUNT, model=None):
         """Submits a different update from each of `member_count` devices to the open round."""
         round_number = self.create_client().fetch_open_round().round_number
@@ -458,17 +505,11 @@ class Deployment:
                 and "genesis_digest" not in self.trust_path.read_text()
             ):
                 self.run("pin-genesis", self.directory, *(f"--url={url}" for url in self.urls))
-            enroller = onesum.Enroller(self.directory)
-            self.devices += enroller.enroll_devices(missing_count, self.root / "devices")
-        client, devices = self.create_client(), self.devices[first_index:][:member_count]
+            self.devices += self.enroll_devices(missing_count)
+        devices = self.devices[first_index:][:member_count]
         generator = np.random.default_rng([cohort.round_number, first_index])
         updates = generator.integers(-1000, 1000, (member_count, DIMENSION), np.int32)
-
-        def submit_update(device, update):
-            return client.submit(device, update, model=model, round_number=cohort.round_number)
-
-        with ThreadPoolExecutor(250) as pool:
-            list(pool.map(submit_update, devices, updates))
+        self.submit_updates(devices, updates, cohort.round_number, model)
         cohort.device_ids += [device.id for device in devices]
         cohort.expected_sum += updates.sum(0)
 
@@ -526,7 +567,7 @@ class Deployment:
             self.run_etcdctl("snapshot", "save", path)
         return path
 
-    def run_etcdctl(self, *arguments, name="etcd-0"):
+    def run_etcdctl(self, *arguments, name="etcd-0", input=None):
         """Repeats the command until it succeeds, since etcd may be electing a leader. Returns its output."""
         options = [
             "--cacert",
@@ -541,7 +582,9 @@ class Deployment:
         directory = self.get_config(name).parent
 
         def run_command():
-            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            result = subprocess.run(
+                command, cwd=directory, input=input, capture_output=True, text=True
+            )
             return result.returncode == 0 and result
 
         return wait_until(run_command, f"etcdctl {arguments} succeeds").stdout

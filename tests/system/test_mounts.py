@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 
 from deployment import STORE_NAMES, wait_until
+from mounts import mount_image, unmount
 
 pytestmark = pytest.mark.unshare("--mount")
 
@@ -28,10 +29,6 @@ REPLIES = {
     FSYNCDIR: b"",
 }
 ERRORS = {LOOKUP: errno.ENOENT, STATX: errno.ENOSYS}
-
-
-def unmount(directory):
-    subprocess.run(["umount", "--lazy", "--no-canonicalize", directory])
 
 
 @contextmanager
@@ -103,7 +100,7 @@ def test_a_confined_store_restarts_and_serves_after_a_remount(create_deployment)
     mount_points = [deployment.root / f"disk-{index}" for index in range(3)]
 
     def mount_disk(path):
-        subprocess.run(["mount", "-o", "loop", path.with_suffix(".img"), path], check=True)
+        mount_image(path.with_suffix(".img"), path)
 
     def list_exits():
         return ["was replaced" in deployment.read_log(name) for name in STORE_NAMES]

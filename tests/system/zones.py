@@ -28,7 +28,7 @@ RECEIPTS_BEFORE_FAULT = 300
 
 
 def format_address(zone, host_index):
-    return f"10.77.{ZONES.index(zone) + 1}.{host_index + 1}"
+    return f"10.88.{ZONES.index(zone) + 1}.{host_index + 1}"
 
 
 def get_zone(node):
@@ -44,7 +44,7 @@ class ZonedDeployment(Deployment):
             "mount -t tmpfs tmpfs /dev/shm",
             "ip link set lo up",
             "ip link add br0 up type bridge",
-            "ip addr add 10.77.0.1/16 dev br0",
+            "ip addr add 10.88.0.1/16 dev br0",
         )
         hosts = ""
         for zone in ZONES:

@@ -194,6 +194,9 @@ fn the_weight_of_an_accepted_upload_counts_as_about_three_members_at_most() {
     }
 }
 
+/// Known issue: One device can scale a mean by up to 73% through its weight, if typical weights are a
+/// hundredth of `max_weight`. So can a permitted update.
+/// Remedy: Keep `max_weight` near the typical weight.
 #[test]
 #[should_panic(expected = "known issue: one weight scales the mean")]
 fn one_weight_scales_the_mean_by_under_a_percent_if_typical_weights_are_small() {

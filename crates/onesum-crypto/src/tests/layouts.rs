@@ -182,6 +182,9 @@ fn invalid_tasks_options_and_seed_counts_are_refused() {
     }
 }
 
+/// Known issue: In a task that an earlier release created with a `norm_bound` of 2^39 or more, that
+/// bound limits only honest devices.
+/// Remedy: Lower it with `onesum task reshape`.
 #[test]
 #[should_panic(expected = "known issue: the proof does not enforce this norm_bound")]
 fn a_norm_bound_of_2_to_the_39_is_proved() {

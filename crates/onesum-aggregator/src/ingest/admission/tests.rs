@@ -565,6 +565,9 @@ async fn the_queue_stays_short_when_another_node_takes_half_of_saturated_replica
     assert_busy_with_short_queue(&node, &totals);
 }
 
+/// Known issue: If a node suddenly loses most of its share of saturated replicas, or is saturated
+/// itself, uploads that it has admitted can wait over 3 s for their receipts.
+/// Remedy: Give the replicas or the node more CPU.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: admitted uploads wait over 3 s")]
 async fn the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas() {

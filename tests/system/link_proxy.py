@@ -1,7 +1,7 @@
 """Usage: link_proxy.py SETTINGS_FILE LISTEN_PORT:TARGET_PORT...
 
 Forwards loopback TCP through one queue per direction. SETTINGS_FILE is JSON with the optional keys
-bytes_per_second, delay_seconds and is_cut, and is read again every 0.1 s.
+bytes_per_second and delay_seconds, and is read again every 0.1 s.
 """
 
 import asyncio
@@ -15,9 +15,7 @@ busy_until = [0.0, 0.0]
 
 async def read_chunks(reader, queue, direction):
     try:
-        while (
-            data := await reader.read(1460 if settings.get("bytes_per_second") else 65536)
-        ) and not settings.get("is_cut"):
+        while data := await reader.read(1460 if settings.get("bytes_per_second") else 65536):
             if rate := settings.get("bytes_per_second"):
                 busy_until[direction] = (
                     max(busy_until[direction], time.monotonic()) + len(data) / rate
@@ -74,7 +72,7 @@ async def main():
                 port,
             )
         )
-    for _ in range(12_000):
+    while True:
         with open(sys.argv[1]) as file:  # noqa: ASYNC230
             settings = json.load(file)
         await asyncio.sleep(0.1)
