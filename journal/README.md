@@ -182,3 +182,4 @@ Read these first. They explain most of the design.
 - [wrong-digest](wrong-digest.md): A valid upload that got `wrong_digest`
 - [wrong-hashes](wrong-hashes.md): Isolating wrong hashes
 - [zone-placement](zone-placement.md): Placement by zone
+- [zones-at-scale](zones-at-scale.md): The full load and the scale target through the loss of a zone

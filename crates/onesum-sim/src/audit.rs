@@ -11,7 +11,7 @@ use onesum_protocol::{DeviceId, MemberList, Round, RoundNumber, Task, VerifiedOu
 use crate::discrepancy::{Discrepancy, compare_sums};
 use crate::phone::Cohort;
 use crate::plan::PhonePlan;
-use crate::population::derive_device_id;
+use crate::population::{IdPrefix, derive_device_id, extract_prefix};
 use crate::update::UpdateSource;
 use crate::workers::{Workers, measure_cpu_time};
 use crate::{Scenario, Shard, SimulationError};
@@ -31,7 +31,7 @@ pub(crate) struct Audit {
 /// Recomputes the sum of any members, of any shard, from the scenario alone.
 pub(crate) struct PlainSums {
     scenario: Scenario,
-    phone_indexes: HashMap<DeviceId, u32>,
+    phone_indexes: HashMap<IdPrefix, u32>,
 }
 
 impl PlainSums {
@@ -40,14 +40,14 @@ impl PlainSums {
         Self {
             scenario: scenario.clone(),
             phone_indexes: (0..scenario.phone_count)
-                .map(|index| (derive_device_id(seed, index), index))
+                .map(|index| (extract_prefix(derive_device_id(seed, index)), index))
                 .collect(),
         }
     }
 
     /// Returns `None` if the device is not a simulated one.
     pub fn find_phone_index(&self, device_id: DeviceId) -> Option<u32> {
-        self.phone_indexes.get(&device_id).copied()
+        self.phone_indexes.get(&extract_prefix(device_id)).copied()
     }
 
     /// Compares `sum` with the sum of the members' updates, on the current rayon pool.

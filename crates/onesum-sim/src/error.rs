@@ -19,20 +19,20 @@ pub enum SimulationError {
     Scenario(#[from] ScenarioError),
     #[error("a running deployment needs deployment.{0}, or deployment.directory to take it from")]
     MissingSetting(&'static str),
-    #[error("a shard needs a running deployment and --start-round, the same for every shard")]
+    #[error(
+        "a shard needs a running deployment, and assign_models = true or the same --start-round for every shard"
+    )]
     UncoordinatedShard,
     #[error(
-        "generator.prove_ahead cannot be used with --shard: one shard would start the round for all"
+        "with --shard, [tasks] needs assign_models = true, and late_count, reshaped_count and retired_count of 0"
     )]
-    ShardProvesAhead,
+    UncoordinatedTasks,
     #[error("the trust file has has_models = {has_models}; add --set assign_models={has_models}")]
     ModelsMismatch { has_models: bool },
     #[error(
         "faults need the run's own cluster; for a running deployment, remove concurrency, down_replica and corrupted_replica from [faults]"
     )]
     FaultsOnDeployment,
-    #[error("[tasks] needs the run's own cluster; for a running deployment, remove that table")]
-    TasksOnDeployment,
     #[error("the service's definition of a task is invalid: {0}")]
     TaskDefinition(#[from] EpochError),
     #[error("cannot start the proxy of an internal link: {0}")]

@@ -1,21 +1,22 @@
 //! Proves a round's uploads before its intake time starts.
 //!
 //! A proof depends on the round's descriptor and keys. A round shows those while it awaits its
-//! model, so the run assigns the model only once it has the proofs.
+//! model, so the first shard assigns the model only once it has its proofs.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use onesum_client::Client;
+use futures::StreamExt;
 use onesum_protocol::{RoundNumber, SigningKey};
 use tokio::sync::Barrier;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::phone::{Fleet, Preparer, ProvedUpload};
+use crate::SimulationError;
+use crate::phone::{Preparer, ProvedUpload};
 use crate::plan::PhonePlan;
-use crate::schedule::{Opening, RoundPoller};
-use crate::trainer::derive_model;
-use crate::{Behavior, Shard, SimulationError};
+use crate::round::RoundRunner;
+use crate::schedule::Opening;
+use crate::trainer::Trainer;
 
 pub(crate) struct AheadProver {
     pub trainer_key: SigningKey,
@@ -24,26 +25,26 @@ pub(crate) struct AheadProver {
 }
 
 impl AheadProver {
-    /// Starts `number`, which must be open. Returns it with the proved uploads, by phone index.
+    /// Starts `number`, which must be open. Returns it with the proved uploads, by phone index. If the first shard
+    /// starts the round earlier, the remaining phones prove their uploads during the round.
     pub async fn start_round(
         &self,
-        fleet: &Arc<Fleet>,
-        client: &Client,
-        poller: &RoundPoller,
+        runner: &RoundRunner,
         number: RoundNumber,
     ) -> Result<(Opening, HashMap<u32, ProvedUpload>), SimulationError> {
-        let (scenario, started_at) = (&fleet.scenario, Instant::now());
+        let (fleet, client, started_at) = (&runner.fleet, &runner.observer, Instant::now());
         let mut round = client.fetch_open_round().await?.round;
         // Another aggregator may still offer the previous round.
         while round.number() < number {
             round = client.fetch_open_round().await?.round;
         }
-        let model_digest = derive_model(scenario, number, Behavior::Reliable);
-        let mut plans = PhonePlan::draw_shard(scenario, round.upload_size(), number, Shard::WHOLE);
+        let mut plans =
+            PhonePlan::draw_shard(&fleet.scenario, round.upload_size(), number, runner.shard);
         plans.retain(|plan| plan.has_regenerable_behavior());
         let prove_upload = |plan: PhonePlan| {
             let (phone_index, shared) = (plan.phone_index, fleet.clone());
-            let round = (round.clone()).with_model(derive_model(scenario, number, plan.behavior));
+            let round =
+                (round.clone()).with_model(fleet.models.derive_digest(number, plan.behavior));
             move || {
                 (
                     phone_index,
@@ -52,30 +53,30 @@ impl AheadProver {
             }
         };
         let jobs = Vec::from_iter(plans.into_iter().map(prove_upload));
-        let uploads = HashMap::from_iter(fleet.workers.run_all(jobs).await);
-        tracing::info!(
-            "proved {} uploads of round {number} in {:.0} s",
-            uploads.len(),
-            started_at.elapsed().as_secs_f64()
-        );
-
-        if let Some(barrier) = self
-            .barrier
-            .as_ref()
-            .filter(|_| number == RoundNumber::FIRST)
-        {
-            barrier.wait().await;
-        }
-        (client.assign_model(number, model_digest, &self.trainer_key)).await?;
-        let has_started = |opening: &Opening| opening.round >= number && opening.has_model;
-        let time_limit = scenario.generator.get_timeout();
-        let polling = poller.wait_for(|opening| Some(opening).filter(has_started));
-        let opening =
-            (timeout(time_limit, polling).await).map_err(|_| SimulationError::Timeout {
-                round: number,
-                awaited: "model",
-                timeout: time_limit,
-            })?;
+        let (trainer, mut uploads) = (Trainer::new(runner, &self.trainer_key), HashMap::new());
+        let prove_and_start = async {
+            let mut results = fleet.workers.run_all(jobs);
+            while let Some((phone_index, upload)) = results.next().await {
+                uploads.insert(phone_index, upload);
+            }
+            tracing::info!(
+                "proved {} uploads of round {number} in {:.0} s",
+                uploads.len(),
+                started_at.elapsed().as_secs_f64()
+            );
+            if let Some(barrier) = self
+                .barrier
+                .as_ref()
+                .filter(|_| number == RoundNumber::FIRST)
+            {
+                barrier.wait().await;
+            }
+            trainer.start_round(number).await
+        };
+        let opening = tokio::select! {
+            opening = prove_and_start => opening?,
+            opening = trainer.wait_for_start(number), if !runner.shard.is_first() => opening?,
+        };
         Ok((opening, uploads))
     }
 }

@@ -125,11 +125,7 @@ impl RoundRunner {
     ) -> Result<FinishedRound, SimulationError> {
         let (round, fleet) = (opening.round, &self.fleet);
         let (opening, proved_uploads) = match &self.prover {
-            Some(prover) => {
-                prover
-                    .start_round(fleet, &self.observer, &self.poller, round)
-                    .await?
-            }
+            Some(prover) => prover.start_round(self, round).await?,
             None => (opening, HashMap::new()),
         };
         tracing::info!(
@@ -140,6 +136,7 @@ impl RoundRunner {
         let cohort = Arc::new(Cohort {
             fleet: fleet.clone(),
             round,
+            selection_seed: opening.selection_seed,
             duration: opening.duration,
             closed: CancellationToken::new(),
             published_at: SetOnce::new(),

@@ -33,7 +33,7 @@ use crate::round::RoundRunner;
 use crate::schedule::{Opening, RoundPoller, fetch_opening, wait_for_first_round};
 use crate::target::Target;
 use crate::tasks::TaskDriver;
-use crate::trainer::Trainer;
+use crate::trainer::{Models, Trainer};
 use crate::update::UpdateSource;
 use crate::workers::{Workers, count_cores};
 use crate::{Scenario, Shard, SimulationError};
@@ -41,8 +41,7 @@ use crate::{Scenario, Shard, SimulationError};
 /// The file descriptors that are not for the phones' connections.
 const RESERVED_FILE_COUNT: u64 = 128;
 
-/// The most aggregators that a shard asks for the open round. A poll costs both ends about as much as
-/// a phone's first request, and is repeated 50 times a second at a deadline.
+/// The most aggregators that a shard asks for the open round. Each takes a connection for each task.
 const MAX_POLLED_URL_COUNT: usize = 8;
 
 /// The settings of one generator process.
@@ -110,19 +109,17 @@ pub async fn run_scenario(
     options: RunOptions,
 ) -> Result<Report, SimulationError> {
     scenario.validate()?;
-    if options.shard != Shard::WHOLE
-        && !(scenario.deployment.is_set() && options.start_round.is_some())
-    {
-        return Err(SimulationError::UncoordinatedShard);
-    }
-    if options.shard != Shard::WHOLE && scenario.generator.prove_ahead {
-        return Err(SimulationError::ShardProvesAhead);
+    if options.shard != Shard::WHOLE {
+        let has_common_start = scenario.assign_models || options.start_round.is_some();
+        if !(scenario.deployment.is_set() && has_common_start) {
+            return Err(SimulationError::UncoordinatedShard);
+        }
+        if scenario.tasks.count > 1 && (scenario.tasks.has_changes() || !scenario.assign_models) {
+            return Err(SimulationError::UncoordinatedTasks);
+        }
     }
     if scenario.faults.has_faults() && scenario.deployment.is_set() {
         return Err(SimulationError::FaultsOnDeployment);
-    }
-    if scenario.tasks.count_created_tasks() > 0 && scenario.deployment.is_set() {
-        return Err(SimulationError::TasksOnDeployment);
     }
     let mut target = Target::open(&scenario, &options.program)?;
     let corruptor = match target.get_cluster().zip(scenario.faults.corrupted_replica) {
@@ -162,7 +159,7 @@ pub async fn run_scenario(
         };
         let harness = Harness::create(&runner.fleet, &target, &options)?;
         if let Some((key, start_round)) = target.trainer_key.as_ref().zip(options.start_round) {
-            (create_trainer(&runner, key).start_earlier_rounds(start_round)).await?;
+            (Trainer::new(&runner, key).start_earlier_rounds(start_round)).await?;
         }
         Ok((
             driver,
@@ -314,6 +311,7 @@ pub(crate) async fn create_fleet(
     Ok(Fleet {
         committer,
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
+        models: Models::new(&scenario, task.trust.clone()),
         plain_sums: PlainSums::new(&scenario),
         scenario,
         trust: task.trust.clone(),
@@ -371,15 +369,6 @@ pub(crate) fn create_runner(
     })
 }
 
-fn create_trainer<'a>(runner: &'a RoundRunner, key: &'a SigningKey) -> Trainer<'a> {
-    Trainer {
-        scenario: &runner.fleet.scenario,
-        client: &runner.observer,
-        poller: &runner.poller,
-        key,
-    }
-}
-
 /// [`run_rounds`], beside a trainer if there is a `trainer_key` and the rounds do not start themselves.
 pub(crate) async fn train_rounds(
     runners: &[Arc<RoundRunner>],
@@ -390,12 +379,12 @@ pub(crate) async fn train_rounds(
     reports: &mut Vec<RoundReport>,
 ) -> Result<ServerCost, SimulationError> {
     let (runner, end_round) = (&runners[0], first.round.advance_by(round_count.into()));
-    let rounds = run_rounds(runners, first, end_round, log, reports);
     let Some(key) = trainer_key.filter(|_| runner.prover.is_none()) else {
-        return rounds.await;
+        return run_rounds(runners, first, end_round, log, reports).await;
     };
-    let trainer = create_trainer(runner, key);
-    trainer.assign_model(first.round).await?;
+    let trainer = Trainer::new(runner, key);
+    let first = trainer.start_round(first.round).await?;
+    let rounds = run_rounds(runners, first, end_round, log, reports);
     let assignments = trainer.assign_models_ahead(first.round.0 + 1..end_round.0);
     Ok(tokio::try_join!(assignments, rounds)?.1)
 }

@@ -1,14 +1,16 @@
 //! Follows the service's rounds on the generator's own clock.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use onesum_client::{Client, HttpTransport, OpenRound, Transport};
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, Problem};
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use url::Url;
 
 use crate::SimulationError;
@@ -16,6 +18,8 @@ use crate::phone::{build_task_url, collect_body};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The next aggregator is asked if a poll has no reply for this long.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A run may start in a round that has been open for this long, or a quarter of its length if less.
 const MAX_FRESH_AGE: Duration = Duration::from_secs(5);
@@ -30,6 +34,7 @@ pub(crate) struct Opening {
     pub window: Duration,
     pub duration: Duration,
     pub has_model: bool,
+    pub selection_seed: [u8; 32],
 }
 
 impl Opening {
@@ -41,6 +46,7 @@ impl Opening {
             window: reply.remaining,
             duration: reply.duration,
             has_model: reply.announced_model != ModelDigest::NONE,
+            selection_seed: reply.round.descriptor().selection_seed,
         }
     }
 
@@ -53,6 +59,7 @@ impl Opening {
             window: Duration::ZERO,
             duration: Duration::ZERO,
             has_model: false,
+            selection_seed: [0; 32],
         }
     }
 
@@ -114,8 +121,8 @@ pub(crate) async fn wait_for_first_round(
     Ok(opening)
 }
 
-/// Asks every aggregator for the open round independently, so that one that is paused, stale or
-/// backed off from cannot delay the phones.
+/// Asks the aggregators for the open round in turn, and waits for none, so that one that is paused or stale
+/// cannot hold up the phones.
 pub(crate) struct RoundPoller {
     trust: Arc<Trust>,
     transport: HttpTransport,
@@ -133,23 +140,26 @@ impl RoundPoller {
 
     /// Polls, more often as the deadline nears, until `accept` returns a value for some reply.
     pub async fn wait_for<T>(&self, accept: impl Fn(Opening) -> Option<T>) -> T {
-        let accept = &accept;
-        let poll_url = |url| async move {
-            loop {
-                let opening = timeout(POLL_TIMEOUT, self.poll_once(url))
-                    .await
-                    .ok()
-                    .flatten();
-                if let Some(value) = opening.and_then(accept) {
-                    return value;
+        let poll_url = |url| async move { (url, timeout(POLL_TIMEOUT, self.poll_once(url)).await) };
+        let (mut idle_urls, mut polls) = (VecDeque::from_iter(&self.urls), FuturesUnordered::new());
+        let mut next_poll_at = Instant::now();
+        loop {
+            tokio::select! {
+                () = sleep_until(next_poll_at), if !idle_urls.is_empty() => {
+                    polls.extend(idle_urls.pop_front().map(poll_url));
+                    next_poll_at = Instant::now() + HEDGE_DELAY;
                 }
-                let window = opening.map_or(Duration::ZERO, |opening| opening.window);
-                sleep((window / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+                Some((url, reply)) = polls.next() => {
+                    let opening = reply.ok().flatten();
+                    if let Some(value) = opening.and_then(&accept) {
+                        return value;
+                    }
+                    let window = opening.map_or(Duration::ZERO, |opening| opening.window);
+                    next_poll_at = Instant::now() + (window / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+                    idle_urls.push_back(url);
+                }
             }
-        };
-        select_all(self.urls.iter().map(poll_url).map(Box::pin))
-            .await
-            .0
+        }
     }
 
     /// Waits until a round after `opening` is open.

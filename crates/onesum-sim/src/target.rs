@@ -83,14 +83,17 @@ impl Target {
         Ok(())
     }
 
-    /// Reads the key with which the run creates tasks in its own cluster.
-    pub fn read_delegate_key(&self) -> Result<SigningKey, SimulationError> {
-        let cluster = self
-            .get_cluster()
-            .ok_or(SimulationError::TasksOnDeployment)?;
-        let directory = cluster
-            .use_cluster(|cluster| cluster.get_directory().join(layout::AUTHORITY_DIRECTORY));
-        Ok(read_key_file(directory.join(layout::DELEGATE_KEY_FILE))?)
+    /// Reads the key with which the run creates tasks.
+    pub fn read_delegate_key(&self, scenario: &Scenario) -> Result<SigningKey, SimulationError> {
+        let settings = &scenario.deployment;
+        let directory = (self.get_cluster())
+            .map(|cluster| cluster.use_cluster(|cluster| cluster.get_directory().to_owned()))
+            .or_else(|| settings.directory.clone());
+        let default_path = directory
+            .map(|path| (path.join(layout::AUTHORITY_DIRECTORY)).join(layout::DELEGATE_KEY_FILE));
+        let path = (settings.delegate_key.clone().or(default_path))
+            .ok_or(SimulationError::MissingSetting("delegate_key"))?;
+        Ok(read_key_file(path)?)
     }
 
     /// Returns the run's own cluster, if it has one.
@@ -224,6 +227,7 @@ impl Target {
                 .min_member_count
                 .unwrap_or(defaults.min_member_count),
             norm_bound: settings.norm_bound,
+            selection_rate: (scenario.compute_selection_rate()).unwrap_or(defaults.selection_rate),
             value_type: (settings.float_level).map_or(ValueType::Integers, |level| {
                 ValueType::Floats {
                     level,

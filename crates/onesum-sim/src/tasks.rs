@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use onesum_client::{Client, TaskOptions};
 use onesum_protocol::catalogue::{TaskEntry, TaskPhase};
 use onesum_protocol::{RoundNumber, SigningKey};
 use tokio::sync::Barrier;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::report::{CreatedTasks, IdleCost, TaskReport};
 use crate::resources::{Monitor, Probe};
@@ -56,7 +56,7 @@ impl<'a> TaskDriver<'a> {
                 target.urls.clone(),
                 client_options,
             )?,
-            delegate_key: target.read_delegate_key()?,
+            delegate_key: target.read_delegate_key(scenario)?,
             creation_lock: Default::default(),
             plans: Vec::new(),
             idle: None,
@@ -78,7 +78,10 @@ impl<'a> TaskDriver<'a> {
         let plans = scenario.plan_tasks(target.trust.task.parameters().dimension);
         let (early, late): (Vec<_>, Vec<_>) =
             plans.into_iter().partition(|plan| plan.start_delay == 0.0);
-        let entries = try_join_all(early.iter().map(|plan| driver.create_task(plan))).await?;
+        let mut entries = Vec::new();
+        for plan in &early {
+            entries.push(driver.create_task(plan).await?);
+        }
         if let Some(before) = cost_before {
             let after = measure_idle_cost().await;
             driver.idle = Some(IdleCost::compare(
@@ -133,12 +136,16 @@ impl<'a> TaskDriver<'a> {
 
     /// A reshape applies only after the rounds that are already described, so it follows at once.
     async fn create_task(&self, plan: &TaskPlan) -> Result<TaskEntry, SimulationError> {
+        if !self.options.shard.is_first() {
+            return self.wait_for_task(&plan.name).await;
+        }
         let min_member_count = self.target.trust.task.parameters().min_member_count;
         let options = TaskOptions {
             dimension: Some(plan.dimension),
             max_clients: Some(plan.scenario.phone_count.max(min_member_count)),
             min_member_count: Some(min_member_count),
             has_models: Some(self.scenario.assign_models),
+            selection_rate: plan.scenario.compute_selection_rate(),
             ..TaskOptions::default()
         };
         let (client, key, name) = (&self.client, &self.delegate_key, plan.name.as_str());
@@ -154,6 +161,17 @@ impl<'a> TaskDriver<'a> {
             ..TaskOptions::default()
         };
         Ok(client.reshape_task(name, &options, key).await?)
+    }
+
+    /// Waits until the first shard has created the task.
+    async fn wait_for_task(&self, name: &str) -> Result<TaskEntry, SimulationError> {
+        let deadline = Instant::now() + self.scenario.generator.get_timeout();
+        loop {
+            match self.client.fetch_task(name).await {
+                Err(_) if Instant::now() < deadline => sleep(CATALOGUE_POLL_INTERVAL).await,
+                result => return Ok(result?),
+            }
+        }
     }
 
     /// Returns a runner for each spec of the task.

@@ -7,7 +7,7 @@ use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
@@ -42,16 +42,14 @@ impl Workers {
             .unwrap_or_else(|payload| panic::resume_unwind(payload))
     }
 
-    /// Runs each of `jobs`, and returns the results in any order. It queues only two for each thread at a time, so
+    /// Runs each of `jobs`, and yields the results in any order. It queues only two for each thread at a time, so
     /// another caller's job does not wait for them all.
-    pub async fn run_all<T: Send + 'static>(
+    pub fn run_all<T: Send + 'static>(
         &self,
         jobs: Vec<impl FnOnce() -> T + Send + 'static>,
-    ) -> Vec<T> {
+    ) -> impl Stream<Item = T> + Unpin {
         let runs = Vec::from_iter(jobs.into_iter().map(|job| self.run(job)));
-        let results =
-            futures::stream::iter(runs).buffer_unordered(2 * self.0.current_num_threads());
-        results.collect().await
+        futures::stream::iter(runs).buffer_unordered(2 * self.0.current_num_threads())
     }
 }
 
@@ -98,7 +96,9 @@ mod tests {
             let (count, gate) = (count.clone(), gate.clone());
             move || (gate.read().is_ok(), count.fetch_add(1, Ordering::Relaxed)).1
         };
-        let series = workers.run_all(Vec::from_iter((0..100).map(|_| create_job())));
+        let series = workers
+            .run_all(Vec::from_iter((0..100).map(|_| create_job())))
+            .collect::<Vec<_>>();
         let guard = gate.write();
         let open_gate = async { drop(guard) };
         let (results, index, ()) =

@@ -87,6 +87,17 @@ retired_count = 1
 max_replica_bytes = 52_000_000
 "#;
 
+const SHARDED_TASKS_SCENARIO: &str = r"
+phone_count = 1210
+enrolled_count = 100_000
+assign_models = true
+tasks = { count = 2, min_phone_count = 1210, dimensions = [7] }
+deployment = { trainer_key = 'cluster/authority/trainer.key', delegate_key = 'cluster/authority/delegate.key' }
+arrivals.stampede_share = 1.0
+downloads = { member_share = 0.02, window_share = 0.0, model_bytes_per_value = 2 }
+generator = { reuse_segments = true, prove_ahead = true }
+";
+
 fn create_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
@@ -116,9 +127,9 @@ fn assert_exit_code(child: Child, expected: i32) {
     assert_eq!(output.status.code(), Some(expected), "{text}");
 }
 
-fn close_round(cluster: &Cluster, round: u64) {
+fn close_round(cluster: &Cluster, task_name: &str, round: u64) {
     let mut command = Command::new(get_program());
-    command.args(["close", &round.to_string(), "--config"]);
+    command.args(["close", &round.to_string(), "--task", task_name, "--config"]);
     let output = command
         .arg(cluster.get_config_path("aggregator-0"))
         .output();
@@ -410,8 +421,8 @@ async fn a_recovered_deployment_passes_the_run_and_the_check_of_its_history() {
         format_target_arguments(&cluster),
     );
     let run = start_simulate(directory, &arguments);
-    wait_for_members(&cluster).await;
-    close_round(&cluster, first_round);
+    wait_for_members(&cluster, "default").await;
+    close_round(&cluster, "default", first_round);
     assert_exit_code(run, 0);
     assert_exit_code(start_simulate(directory, "--check history.jsonl"), 0);
 }
@@ -423,16 +434,61 @@ fn format_target_arguments(cluster: &Cluster) -> String {
     format!("--trust cluster/trust.toml --enrolment-key cluster/authority/enrolment.key{urls}")
 }
 
-/// Waits until the open round has more members than one of two shards has phones.
-async fn wait_for_members(cluster: &Cluster) {
-    let status_url = cluster.get_aggregator_urls()[0].join(STATUS_PATH).unwrap();
+/// Waits until the task's open round has more members than one of two shards has phones.
+async fn wait_for_members(cluster: &Cluster, task_name: &str) {
+    let path = format!("{STATUS_PATH}?task={task_name}");
+    let status_url = cluster.get_aggregator_urls()[0].join(&path).unwrap();
     let http_client = onesum_transport::build_client(None).unwrap();
     wait_until_async("the open round has 1,200 members", async || {
         let response = http_client.get(status_url.clone()).send().await.unwrap();
-        let status: Status = response.json().await.unwrap();
-        (status.open_round).is_some_and(|round| round.member_count >= 1_200)
+        let status = response.json::<Status>().await.ok();
+        (status.and_then(|status| status.open_round))
+            .is_some_and(|round| round.member_count >= 1_200)
     })
     .await;
+}
+
+#[tokio::test]
+async fn shards_share_tasks_and_download_models_on_selected_devices() {
+    let _permit = cores::reserve_cores().await;
+    let temporary = create_directory();
+    let directory = temporary.path();
+    fs::write(directory.join("tasks.toml"), SHARDED_TASKS_SCENARIO).unwrap();
+    let options = InitOptions {
+        dimension: 11,
+        round_seconds: 3600,
+        selection_rate: 0.1,
+        has_models: Some(true),
+        ..InitOptions::default()
+    };
+    let mut cluster =
+        Cluster::create(&directory.join("cluster"), get_program().as_ref(), options).unwrap();
+    cluster.start_all().unwrap();
+    (cluster.wait_until_ready(Duration::from_secs(120)).await).unwrap();
+
+    let target = format_target_arguments(&cluster);
+    let shards = [0, 1].map(|index| {
+        let arguments = format!("tasks.toml {target} --shard {index}/2 --report {index}.json");
+        start_simulate(directory, &arguments)
+    });
+    for task_name in ["default", "task-1"] {
+        wait_for_members(&cluster, task_name).await;
+        close_round(&cluster, task_name, 1);
+    }
+    (shards.into_iter()).for_each(|shard| assert_exit_code(shard, 0));
+    let merge = start_simulate(directory, "--merge 0.json 1.json --report report.json");
+    assert_exit_code(merge, 0);
+
+    let report = read_report(directory);
+    let rounds = Vec::from_iter(report.list_all_rounds());
+    assert_eq!(rounds.len(), 2);
+    for (round, model_bytes) in rounds.into_iter().zip([22, 14]) {
+        let traffic = &round.measures.traffic;
+        assert!(round.is_sum_exact);
+        assert_eq!(traffic.member_count, u64::from(round.member_count));
+        assert_eq!(traffic.model_bytes.phone_count, 1210);
+        assert_eq!(traffic.model_bytes.compute_mean(), Some(model_bytes));
+    }
 }
 
 #[tokio::test]
@@ -466,9 +522,9 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
         let mut lines = BufReader::new(shard.stderr.as_mut().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("waiting for round 2")));
     }
-    close_round(&cluster, 1);
-    wait_for_members(&cluster).await;
-    close_round(&cluster, 2);
+    close_round(&cluster, "default", 1);
+    wait_for_members(&cluster, "default").await;
+    close_round(&cluster, "default", 2);
     shards
         .into_iter()
         .for_each(|shard| assert_exit_code(shard, 0));

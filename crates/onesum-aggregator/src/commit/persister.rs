@@ -72,7 +72,9 @@ impl Persister<'_> {
     async fn persist_commit(&mut self, commit: &mut Commit) -> Result<Option<AppendedBatch>> {
         let _timer = self.appender.progress.start_timer(Stage::Persist);
         let entries = Vec::from_iter(commit.list_uploads().map(|upload| upload.pending.entry));
+        let started_at = Instant::now();
         let (entry_count, sum) = (entries.len(), self.store_sum(commit, &entries).await?);
+        let stored_at = Instant::now();
         let to_refusal = |upload: &QueuedUpload<_>| RefusedUpload {
             device_id: upload.device_id(),
             reason: upload.content,
@@ -99,6 +101,14 @@ impl Persister<'_> {
         let append = (self.appender).append_batch(&commit.log, &record, repair_blobs);
         let (result, read_delay) = self.measure_read_delay(append).await;
         self.pacing.record_append(entry_count, read_delay);
+        tracing::debug!(
+            target: "timing",
+            task = %commit.round.task().id(),
+            entry_count,
+            store_ms = (stored_at - started_at).as_millis() as u64,
+            append_ms = stored_at.elapsed().as_millis() as u64,
+            "commit ended"
+        );
         let result = result?;
         if let AppendResult::Revoked(device_ids) = &result {
             let is_revoked = |upload: &QueuedUpload| device_ids.contains(&upload.device_id());

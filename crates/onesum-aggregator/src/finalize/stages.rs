@@ -219,8 +219,8 @@ pub(super) async fn run_stage<T>(stage: &str, work: impl Future<Output = T>) -> 
     let started_at = Instant::now();
     let output = work.await;
     record_progress();
-    let duration_ms = started_at.elapsed().as_millis();
-    tracing::debug!(stage, duration_ms, "finalization stage ended");
+    let duration_ms = started_at.elapsed().as_millis() as u64;
+    tracing::debug!(target: "timing", stage, duration_ms, "finalization stage ended");
     output
 }
 

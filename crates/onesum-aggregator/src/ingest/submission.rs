@@ -278,11 +278,15 @@ impl Submissions {
         let (losses, validation) = (Arc::clone(&self.losses), Arc::clone(&self.validation));
         let admission = Arc::clone(&self.admission);
         let task = tokio::spawn(async move {
-            match validation.validate_upload(&round, entry, body).await {
+            let received_at = Instant::now();
+            let checked = validation.validate_upload(&round, entry, body).await;
+            let checked_at = Instant::now();
+            match checked {
                 Ok(Ok(upload)) => queue.push_validated(pending, upload).await,
                 Ok(Err(reason)) => queue.push_refused(pending, reason),
                 Err(failure) => pending.reply.fail(failure),
             }
+            let certified_at = Instant::now();
             if view.is_round_open(round.number()) {
                 let view_age = view.head().map(|head| head.read_at.elapsed());
                 admission.record_view_age(view_age.unwrap_or_default());
@@ -295,6 +299,15 @@ impl Submissions {
                 _ => admission.record_failed_upload(round.number(), entry.device_id()),
             });
             drop((guard, window_guard));
+            tracing::debug!(
+                target: "timing",
+                task = %round.task().id(),
+                round = %round.number(),
+                check_ms = (checked_at - received_at).as_millis() as u64,
+                certify_ms = (certified_at - checked_at).as_millis() as u64,
+                commit_ms = certified_at.elapsed().as_millis() as u64,
+                "upload ended"
+            );
             result
         });
         async { task.await.unwrap_or(Err(UploadFailure::Lost)) }

@@ -161,6 +161,7 @@ pub enum Request {
     Sum,
     Members,
     InclusionProof,
+    Model,
     /// The outcome of any other round, such as that of a device's witness.
     OtherOutcome(RoundNumber),
     /// Any other route.

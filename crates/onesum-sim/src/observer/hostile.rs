@@ -28,7 +28,6 @@ use super::EventLog;
 use super::replicas::Replicas;
 use super::second_set::SecondSet;
 use crate::phone::Fleet;
-use crate::trainer::derive_model;
 use crate::{Behavior, SimulationError};
 
 /// Short enough to catch most rounds between their release and their outcome.
@@ -121,7 +120,7 @@ impl HostileObserver {
 
     fn select_target<'a>(&self, index: usize, state: &'a VerifiedState) -> Option<Target<'a>> {
         let task = state.state().tasks.get(&self.task_id)?;
-        let model_digest = derive_model(&self.fleet.scenario, task.next_round, Behavior::Reliable);
+        let model_digest = (self.fleet.models).derive_digest(task.next_round, Behavior::Reliable);
         let trust = state.to_trust(&self.fleet.trust).ok()?;
         let round = Round::from_trusted_descriptor(trust.task, *task.descriptors.first()?);
         Some(Target {

@@ -1,4 +1,4 @@
-//! A member's download of its round's result, over a new connection.
+//! A phone's downloads of its round's model and result, each over a new connection.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,10 +11,21 @@ use onesum_protocol::{
 use tokio::time::{Instant, timeout};
 
 use super::Phone;
+use crate::Behavior;
 use crate::history::DownloadRecord;
 use crate::workers::measure_cpu_time;
 
 impl Phone {
+    /// Runs beside the upload, so that it shifts no phone's schedule. A real phone has its model earlier.
+    pub(super) async fn download_model(&self) -> Result<(), Box<ClientError>> {
+        let (round, models) = (self.cohort.round, &self.cohort.fleet.models);
+        if models.has_files() {
+            let digest = models.derive_digest(round, Behavior::Reliable);
+            (self.create_client(2, &[])?.0.fetch_model(round, digest)).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn download_result(
         &self,
         receipt: &Receipt,

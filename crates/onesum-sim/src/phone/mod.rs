@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{Client, ClientError, ClientOptions};
-use onesum_protocol::{ModelDigest, RoundNumber, Trust};
+use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, Trust};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SetOnce};
@@ -42,7 +42,7 @@ use crate::history::{Clock, PhoneRecord};
 use crate::plan::{Fault, PhonePlan};
 use crate::population::Population;
 use crate::seed::derive_rng;
-use crate::trainer::derive_model;
+use crate::trainer::Models;
 use crate::workers::Workers;
 
 /// What all phones of a run share.
@@ -52,6 +52,7 @@ pub(crate) struct Fleet {
     pub urls: Arc<[Url]>,
     pub clock: Clock,
     pub population: Population,
+    pub models: Models,
     pub plain_sums: PlainSums,
     pub committer: UpdateCommitter,
     pub workers: Arc<Workers>,
@@ -69,6 +70,20 @@ impl Fleet {
         self.placeholder.len()
     }
 
+    /// Returns the first of the phone's devices that `round` selects or, if there is none, its first device.
+    pub fn select_device(
+        &self,
+        round: RoundNumber,
+        selection_seed: &[u8; 32],
+        phone_index: u32,
+    ) -> DeviceId {
+        let device_count = self.scenario.enrolled_count.unwrap_or(0) / self.scenario.phone_count;
+        let task = self.trust.task.for_round(round);
+        (self.population.list_device_ids(phone_index, device_count))
+            .find(|&device_id| task.is_selected(selection_seed, device_id))
+            .unwrap_or_else(|| self.population.derive_device_id(phone_index))
+    }
+
     /// Whether the phone's body can be written again in parts, with no group operation.
     pub fn is_regenerable(&self, plan: &PhonePlan) -> bool {
         plan.has_regenerable_behavior() && self.committer.is_pooled(plan.update_id)
@@ -79,6 +94,7 @@ impl Fleet {
 pub(crate) struct Cohort {
     pub fleet: Arc<Fleet>,
     pub round: RoundNumber,
+    pub selection_seed: [u8; 32],
     pub duration: Duration,
     /// Cancelled once the next round is open.
     pub closed: CancellationToken,
@@ -98,7 +114,7 @@ pub(crate) async fn run_phone(
     on_submitted: impl FnOnce(),
 ) -> PhoneRecord {
     let fleet = &cohort.fleet;
-    let device_id = fleet.population.derive_device_id(plan.phone_index);
+    let device_id = fleet.select_device(cohort.round, &cohort.selection_seed, plan.phone_index);
     let recorder = Recorder::new(
         fleet.trust.clone(),
         fleet.urls.clone(),
@@ -205,11 +221,7 @@ impl Phone {
     }
 
     fn derive_model(&self) -> ModelDigest {
-        derive_model(
-            &self.cohort.fleet.scenario,
-            self.cohort.round,
-            self.plan.behavior,
-        )
+        (self.cohort.fleet.models).derive_digest(self.cohort.round, self.plan.behavior)
     }
 
     fn get_upload_size(&self) -> usize {

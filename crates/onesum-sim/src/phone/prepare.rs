@@ -52,8 +52,10 @@ pub(crate) struct ProvedUpload {
 impl Preparer {
     /// `round` has the phone's model.
     pub fn new(fleet: Arc<Fleet>, round: Round, plan: PhonePlan) -> Self {
+        let selection_seed = &round.descriptor().selection_seed;
+        let device_id = fleet.select_device(round.number(), selection_seed, plan.phone_index);
         Self {
-            device: fleet.population.derive_device(plan.phone_index),
+            device: fleet.population.enroll_device(device_id),
             fleet,
             round,
             plan,

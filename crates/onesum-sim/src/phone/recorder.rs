@@ -18,7 +18,7 @@ use url::Url;
 
 use crate::history::{Clock, Exchange, Reply, Request, UploadProgress};
 
-/// Bounds every reply other than a sum or a member list.
+/// Bounds every reply other than a sum, a member list or a model.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// The exchanges of one phone in one round.
@@ -51,7 +51,7 @@ impl Recorder {
         })
     }
 
-    /// Sends `request` over `transport`. A sum or a member list is streamed; any other reply is
+    /// Sends `request` over `transport`. A sum, a member list or a model is streamed; any other reply is
     /// complete on return.
     pub async fn send(
         self: Arc<Self>,
@@ -67,8 +67,10 @@ impl Recorder {
         }
         let pending = self.begin_exchange(&mut request);
         let (head, body) = transport.send(request).await?.into_parts();
-        if matches!(pending.exchange.request, Request::Sum | Request::Members)
-            && head.status.is_success()
+        if matches!(
+            pending.exchange.request,
+            Request::Sum | Request::Members | Request::Model
+        ) && head.status.is_success()
         {
             let body = hash_download(body, head.status == StatusCode::PARTIAL_CONTENT, pending);
             return Ok(Response::from_parts(head, body));
@@ -170,6 +172,7 @@ impl Recorder {
         };
         (route.map(|(_, request)| request))
             .or_else(find_other_outcome)
+            .or_else(|| path.contains("/models/").then_some(Request::Model))
             .unwrap_or(Request::Other)
     }
 
@@ -187,9 +190,11 @@ impl Recorder {
                     .ok()
                     .map(|certificate| Reply::Outcome(certificate.statement.digest()))
             }
-            Request::Sum | Request::Members | Request::InclusionProof | Request::Other => {
-                Some(Reply::Document(Digest::hash_bytes(body), body.len() as u64))
-            }
+            Request::Sum
+            | Request::Members
+            | Request::Model
+            | Request::InclusionProof
+            | Request::Other => Some(Reply::Document(Digest::hash_bytes(body), body.len() as u64)),
         };
         reply.unwrap_or(Reply::Invalid(status.as_u16()))
     }

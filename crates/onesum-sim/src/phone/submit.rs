@@ -63,8 +63,13 @@ impl Phone {
             self.cohort.published_at.wait().await;
             sleep(timeout).await;
         };
+        let submission = async {
+            let script = self.follow_script(&mut attempt, activity);
+            let (result, download) = tokio::join!(script, Box::pin(self.download_model()));
+            download.and(result)
+        };
         let result = tokio::select! {
-            result = self.follow_script(&mut attempt, activity) => result,
+            result = submission => result,
             () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
         *self.sender.slot.lock() = UploadSlot::Unneeded;

@@ -4,8 +4,6 @@
 //! from the seed, and has checked its own phones. The first has run the full audit. What remains is
 //! that the shards saw the same outcomes, and that every member is a phone that one of them ran.
 
-use onesum_protocol::RoundNumber;
-
 use super::{Component, REPORT_VERSION, Report, RoundReport, ServerCost};
 use crate::Shard;
 
@@ -20,7 +18,7 @@ pub enum MergeError {
     #[error("the reports differ in their task, seed or scenario; give every shard the same ones")]
     DifferentScenarios,
     #[error(
-        "one report has the rounds {0:?} and another {1:?}; give every shard the same --start-round"
+        "one report has the rounds {0:?} and another {1:?}; give every shard the same --start-round, or raise generator.model_delay_seconds"
     )]
     DifferentRounds(Vec<u64>, Vec<u64>),
 }
@@ -61,27 +59,17 @@ pub fn merge_reports(mut reports: Vec<Report>) -> Result<Report, MergeError> {
         {
             return Err(MergeError::DifferentScenarios);
         }
-        let list_rounds =
-            |report: &Report| report.rounds.iter().map(|round| round.round.0).collect();
-        if list_rounds(&report) != list_rounds(&merged) {
-            return Err(MergeError::DifferentRounds(
-                list_rounds(&merged),
-                list_rounds(&report),
-            ));
-        }
         let shard_name = report
             .generators
             .first()
             .map(|generator| generator.shard.to_string())
             .unwrap_or_default();
-        for (merged_round, round) in merged.rounds.iter_mut().zip(report.rounds) {
-            if round.outcome_digest != merged_round.outcome_digest {
-                merged.failures.push(describe_failure(
-                    round.round,
-                    "the shards were served different outcomes",
-                ));
+        merge_rounds(&mut merged.rounds, report.rounds, &shard_name)?;
+        if let Some((merged, created)) = merged.created_tasks.as_mut().zip(report.created_tasks) {
+            for (merged, task) in merged.tasks.iter_mut().zip(created.tasks) {
+                merge_rounds(&mut merged.rounds, task.rounds, &shard_name)?;
             }
-            merge_round(merged_round, round, &shard_name);
+            merge_cost(&mut merged.server, created.server, &shard_name);
         }
         merge_cost(
             &mut merged.download_interval,
@@ -91,16 +79,15 @@ pub fn merge_reports(mut reports: Vec<Report>) -> Result<Report, MergeError> {
         merged.failures.extend(report.failures);
         merged.generators.extend(report.generators);
     }
-    for round in &merged.rounds {
+    let tasks = (merged.created_tasks.iter_mut()).flat_map(|created| &mut created.tasks);
+    for round in (merged.rounds.iter_mut()).chain(tasks.flat_map(|task| &mut task.rounds)) {
         let phone_count = round.measures.traffic.member_count;
         if phone_count != u64::from(round.member_count) {
             let failure = format!(
                 "the result lists {} members, but the shards ran {phone_count} of them",
                 round.member_count
             );
-            merged
-                .failures
-                .push(describe_failure(round.round, &failure));
+            add_discrepancy(round, failure);
         }
     }
     merged.failures.sort();
@@ -109,7 +96,30 @@ pub fn merge_reports(mut reports: Vec<Report>) -> Result<Report, MergeError> {
     Ok(merged)
 }
 
+fn merge_rounds(
+    merged: &mut [RoundReport],
+    rounds: Vec<RoundReport>,
+    shard_name: &str,
+) -> Result<(), MergeError> {
+    let list_numbers =
+        |rounds: &[RoundReport]| Vec::from_iter(rounds.iter().map(|one| one.round.0));
+    let (expected, actual) = (list_numbers(merged), list_numbers(&rounds));
+    if expected != actual {
+        return Err(MergeError::DifferentRounds(expected, actual));
+    }
+    for (merged, round) in merged.iter_mut().zip(rounds) {
+        merge_round(merged, round, shard_name);
+    }
+    Ok(())
+}
+
 fn merge_round(merged: &mut RoundReport, round: RoundReport, shard_name: &str) {
+    if round.outcome_digest != merged.outcome_digest {
+        add_discrepancy(
+            merged,
+            "the shards were served different outcomes".to_owned(),
+        );
+    }
     merged.is_sum_exact &= round.is_sum_exact;
     merged.discrepancy_count += round.discrepancy_count;
     merged.discrepancies.extend(round.discrepancies);
@@ -133,14 +143,15 @@ fn merge_cost(merged: &mut ServerCost, cost: ServerCost, shard_name: &str) {
         .extend(generators.map(|(name, usage)| (format!("{name}-{shard_name}"), usage)));
 }
 
-fn describe_failure(round: RoundNumber, failure: &str) -> String {
-    format!("round {round}: {failure}")
+fn add_discrepancy(round: &mut RoundReport, discrepancy: String) {
+    round.discrepancy_count += 1;
+    round.discrepancies.push(discrepancy);
 }
 
 #[cfg(test)]
 mod tests {
-    use onesum_protocol::Digest;
     use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{Digest, RoundNumber};
 
     use super::*;
     use crate::report::{Generator, Measures, ProcessUsage};

@@ -22,7 +22,7 @@ pub use self::distribution::Distribution;
 pub use self::merge::{MergeError, merge_reports};
 pub use self::tasks::{CreatedTasks, IdleCost, TaskReport};
 pub(crate) use self::traffic::count_peak_uploads;
-pub use self::traffic::{AttemptResultKind, Counts, ReceiptShare, Traffic};
+pub use self::traffic::{AttemptResultKind, Counts, PhoneBytes, ReceiptShare, Traffic};
 use crate::checker::CheckReport;
 use crate::plan::compute_upload_size;
 use crate::soak::SoakReport;

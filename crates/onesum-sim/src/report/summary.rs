@@ -6,8 +6,8 @@ use std::fmt::{self, Display, Formatter};
 use onesum_protocol::ModelDigest;
 
 use super::{
-    AttemptResultKind, Component, Counts, CreatedTasks, Distribution, Measures, ReceiptShare,
-    Report, RoundReport, ServerCost, Traffic,
+    AttemptResultKind, Component, Counts, CreatedTasks, Distribution, Measures, PhoneBytes,
+    ReceiptShare, Report, RoundReport, ServerCost, Traffic,
 };
 use crate::Behavior;
 
@@ -234,6 +234,15 @@ fn write_measures(output: &mut Formatter<'_>, measures: &Measures) -> fmt::Resul
             ),
         ),
         (
+            "a phone's downloads",
+            format!(
+                "model {}, routine check {}, full check {}",
+                format_mean(traffic.model_bytes),
+                format_mean(traffic.routine_check_bytes),
+                format_mean(traffic.full_check_bytes)
+            ),
+        ),
+        (
             "phone CPU, median",
             format!(
                 "prepare {}, check {}",
@@ -404,6 +413,10 @@ fn format_ms(milliseconds: Option<f64>) -> String {
         Some(value @ ..1e3) => format!("{value:.0} ms"),
         Some(value) => format!("{:.2} s", value / 1e3),
     }
+}
+
+fn format_mean(bytes: PhoneBytes) -> String {
+    (bytes.compute_mean()).map_or(UNKNOWN.to_owned(), format_bytes)
 }
 
 fn format_bytes(bytes: u64) -> String {

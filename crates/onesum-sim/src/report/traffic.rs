@@ -55,8 +55,17 @@ pub struct Traffic {
     pub resent_bytes: u64,
     /// The members that downloaded the sum and checked its digest and their inclusion.
     pub download_count: u64,
-    /// The bytes of all downloaded documents.
+    /// The bytes of all downloaded documents other than models.
     pub downloaded_bytes: u64,
+    /// What the phones that downloaded the model received for it.
+    #[serde(default)]
+    pub model_bytes: PhoneBytes,
+    /// The part of `downloaded_bytes` of the members that made the routine check.
+    #[serde(default)]
+    pub routine_check_bytes: PhoneBytes,
+    /// The part of `downloaded_bytes` of the members that made the full check.
+    #[serde(default)]
+    pub full_check_bytes: PhoneBytes,
     /// From the first last byte that was not refused as `overloaded` to the first receipt, also if
     /// the script then lost that reply.
     pub last_byte_to_receipt: Distribution,
@@ -121,6 +130,27 @@ impl<K: Ord> AddAssign for Counts<K> {
         for (key, count) in other.0 {
             *self.0.entry(key).or_default() += count;
         }
+    }
+}
+
+/// The bytes that a group of phones has transferred.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, AddAssign)]
+pub struct PhoneBytes {
+    /// The size of the group.
+    pub phone_count: u64,
+    /// The bytes of all its phones.
+    pub byte_count: u64,
+}
+
+impl PhoneBytes {
+    /// Returns the bytes of one phone, unless the group is empty.
+    pub fn compute_mean(self) -> Option<u64> {
+        self.byte_count.checked_div(self.phone_count)
+    }
+
+    fn add_phone(&mut self, byte_count: u64) {
+        self.phone_count += u64::from(byte_count > 0);
+        self.byte_count += byte_count;
     }
 }
 
@@ -219,19 +249,32 @@ impl Traffic {
     }
 
     fn add_exchanges(&mut self, record: &PhoneRecord) {
+        let (mut model_bytes, mut result_bytes) = (0, 0);
         for exchange in &record.exchanges {
             self.request_count += 1;
             match exchange.reply {
                 None => self.unanswered_count += 1,
                 Some(Reply::Problem(code)) => self.problems.increment(code),
-                Some(Reply::Document(_, size) | Reply::Range(size)) => {
-                    self.downloaded_bytes += size
-                }
+                Some(Reply::Document(_, size) | Reply::Range(size)) => match exchange.request {
+                    Request::Model => model_bytes += size,
+                    _ => result_bytes += size,
+                },
                 Some(_) => {}
             }
             if let Request::Upload(upload) = exchange.request {
                 self.resumed_count += u64::from(upload.offset > 0);
             }
+        }
+        self.downloaded_bytes += result_bytes;
+        self.model_bytes.add_phone(model_bytes);
+        match record
+            .download
+            .as_ref()
+            .map(|download| download.check_cpu_us)
+        {
+            Some(Some(_)) => self.full_check_bytes.add_phone(result_bytes),
+            Some(None) => self.routine_check_bytes.add_phone(result_bytes),
+            None => {}
         }
 
         let sent_bytes: u64 = record.list_uploads().map(|upload| upload.sent_bytes).sum();

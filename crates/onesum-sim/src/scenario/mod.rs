@@ -26,6 +26,8 @@ use crate::FaultSettings;
 const MAX_PHONE_COUNT: u32 = 5_000_000;
 const MAX_ROUND_COUNT: u32 = 1_000_000;
 const MAX_SECONDS: f64 = 86_400.0;
+/// A round selects this many of the enrolled devices for each phone. One phone in 3,000 then has no selected device.
+const SELECTED_COUNT_PER_PHONE: f64 = 8.0;
 
 /// A whole run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ const MAX_SECONDS: f64 = 86_400.0;
 pub struct Scenario {
     /// The phones that are scheduled in each round, over all shards.
     pub phone_count: u32,
+    /// The enrolled devices, among which each round selects its phones. Without it, every round has the same devices.
+    pub enrolled_count: Option<u32>,
     /// The number of consecutive rounds.
     #[serde(default = "get_default_round_count")]
     pub round_count: u32,
@@ -107,6 +111,8 @@ pub enum ScenarioError {
     Override { assignment: String, reason: String },
     #[error("generator.prove_ahead needs assign_models = true and generator.reuse_segments = true")]
     ProveAhead,
+    #[error("downloads.model_bytes_per_value needs assign_models = true")]
+    ModelDownloads,
     #[error("{key} is {value}; expected {minimum} to {maximum}")]
     OutOfRange {
         key: &'static str,
@@ -125,6 +131,7 @@ impl Scenario {
             trust,
             enrolment_key,
             trainer_key,
+            delegate_key,
             aggregator_config,
             ..
         } = &mut scenario.deployment;
@@ -134,6 +141,7 @@ impl Scenario {
             trust,
             enrolment_key,
             trainer_key,
+            delegate_key,
             aggregator_config,
         ]
         .into_iter()
@@ -181,6 +189,12 @@ impl Scenario {
             .then(|| retained_rounds.unwrap_or(InitOptions::DEFAULT.retained_rounds))
     }
 
+    /// Returns the selection rate of a task that the run creates, if it has `enrolled_count`.
+    pub(crate) fn compute_selection_rate(&self) -> Option<f64> {
+        let selected_count = SELECTED_COUNT_PER_PHONE * f64::from(self.phone_count);
+        Some((selected_count / f64::from(self.enrolled_count?)).clamp(1e-6, 1.0))
+    }
+
     /// Drops the settings that may differ between the machines of one run.
     pub(crate) fn extract_workload(&self) -> Self {
         Self {
@@ -215,7 +229,7 @@ impl Scenario {
             faulty.oversized_noise_share, faulty.oversized_norm_share, faulty.wrong_model_share,
             downloads.member_share, downloads.verify_share, downloads.window_share,
             generator.unmodified_share, faults.deadline_share);
-        check!(0.0..=MAX_SECONDS => arrivals.burst_seconds, faults.max_gap_seconds, faults.max_duration_seconds);
+        check!(0.0..=MAX_SECONDS => arrivals.burst_seconds, generator.model_delay_seconds, faults.max_gap_seconds, faults.max_duration_seconds);
         check!(0.001..=MAX_SECONDS => misbehaving.interval_seconds);
         check!(0..=16 => faults.concurrency);
         check!(1.0..=MAX_SECONDS => generator.timeout_seconds);
@@ -225,7 +239,17 @@ impl Scenario {
         check!(1..=1 << 24 => generator.max_active_phones);
         check!(0..=19 => generator.nice);
         check!(0..=10_000 => retries.heavy_repeat_count);
+        check!(0..=8 => downloads.model_bytes_per_value);
+        let enrolled_count = self.enrolled_count.unwrap_or(u32::MAX);
+        check_range(
+            "enrolled_count",
+            enrolled_count,
+            self.phone_count..=u32::MAX,
+        )?;
         self.tasks.validate()?;
+        if self.downloads.model_bytes_per_value > 0 && !self.assign_models {
+            return Err(ScenarioError::ModelDownloads);
+        }
         if self.generator.prove_ahead && !(self.assign_models && self.generator.reuse_segments) {
             return Err(ScenarioError::ProveAhead);
         }

@@ -71,6 +71,8 @@ pub struct DeploymentSettings {
     pub enrolment_key: Option<PathBuf>,
     /// The trainer's private key, which `assign_models` needs.
     pub trainer_key: Option<PathBuf>,
+    /// A delegate's private key, which `[tasks]` needs.
+    pub delegate_key: Option<PathBuf>,
     /// The aggregators.
     pub urls: Vec<Url>,
     /// An aggregator's config file. With its credentials, the hostile observer calls the replicas.
@@ -281,6 +283,8 @@ pub struct Downloads {
     pub verify_share: f64,
     /// Downloads start uniformly over this share of a round's length, once the result exists.
     pub window_share: f64,
+    /// If it is not 0, each round's model is a file of this many bytes for each value, which every phone downloads.
+    pub model_bytes_per_value: u8,
 }
 
 impl Default for Downloads {
@@ -289,6 +293,7 @@ impl Default for Downloads {
             member_share: 1.0,
             verify_share: 0.02,
             window_share: 0.85,
+            model_bytes_per_value: 0,
         }
     }
 }
@@ -307,6 +312,9 @@ pub struct GeneratorSettings {
     /// pauses between them; turn it on for full-size rounds on one host. See
     /// `journal/load-generator.md`.
     pub prove_ahead: bool,
+    /// The first shard waits this long before it assigns the model that starts a paused round, so that the other
+    /// shards are ready.
+    pub model_delay_seconds: f64,
     /// The share of phones, among those with no scripted dropout or retry, whose upload the
     /// client library prepares. The others are prepared in pooled memory.
     pub unmodified_share: f64,
@@ -343,6 +351,7 @@ impl Default for GeneratorSettings {
         Self {
             reuse_segments: false,
             prove_ahead: false,
+            model_delay_seconds: 0.0,
             unmodified_share: 0.02,
             max_buffer_bytes: 4_000_000_000,
             max_active_phones: 7_500,

@@ -71,6 +71,11 @@ impl TaskSettings {
         self.count - 1 + self.idle_count
     }
 
+    /// Whether tasks are created, reshaped or retired while phones run.
+    pub(crate) fn has_changes(&self) -> bool {
+        self.late_count + self.reshaped_count + self.retired_count > 0
+    }
+
     pub(super) fn validate(&self) -> Result<(), ScenarioError> {
         check_range("tasks.count", self.count, 1..=MAX_TASK_COUNT)?;
         check_range(
