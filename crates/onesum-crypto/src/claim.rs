@@ -10,14 +10,13 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 use curve25519_dalek::Scalar;
 
-use crate::carry::{CheckMatrix, DIGIT_FACTORS};
+use crate::carry::{CheckMatrix, CheckWeights, DIGIT_FACTORS};
 use crate::challenges::{Challenges, FingerprintWeights, Transcript};
-use crate::column_weights::Columns;
+use crate::column_weights::{ColumnWeights, Columns, LIMB_BITS};
 use crate::group::scalars::{
-    BiasedInteger, Row, Words, add_scaled_row, add_words, add_wrapping, bias_integer,
-    compute_power_of_two, convert_biased_integer, convert_integer, multiply_rows, multiply_wide,
-    reduce_montgomery, reduce_sums, sample_wide_weights, to_montgomery, to_scalar, to_words,
-    widen_weight,
+    Words, add_words, add_wrapping, compute_power_of_two, convert_integer, multiply_outer,
+    multiply_rows, multiply_wide, reduce_montgomery, sample_wide_weights, subtract_words,
+    to_montgomery, to_scalar, to_words, widen_weight,
 };
 use crate::keystream::Keystream;
 use crate::layout::Layout;
@@ -25,11 +24,14 @@ use crate::link::{GAMMA_COUNT, INTEGER_BIAS};
 use crate::proof::Proof;
 use crate::range::combine_range_rows;
 use crate::simd::dispatch;
-use crate::tile::{RESIDUE_BITS, TILE_LENGTH};
+use crate::tile::{RESIDUE_BITS, RESIDUE_MASK, TILE_LENGTH};
 use crate::words::{RANGE_COUNT, WordGroup, WordLayout};
 
 /// A sum of [`RANGE_COUNT`] weights of this width fits an `i128`.
 const RANGE_WEIGHT_BITS: u32 = 120;
+
+/// Makes an `i128` nonnegative.
+const COLUMN_BIAS: u128 = 1 << 127;
 
 /// One row's `mu` and `c`.
 pub(crate) struct RowClaim {
@@ -42,10 +44,21 @@ pub(crate) struct RowClaim {
     blinding_weight: Scalar,
 }
 
-/// The word rows take most of a replica's memory in the largest layouts, so theirs are narrower.
-enum RowIntegers {
-    Biased(Vec<BiasedInteger>),
-    NonNegative(Vec<i128>),
+/// The integers of a row. Two words hold nearly all of them, which saves time and a replica's memory.
+struct RowIntegers {
+    /// Each integer plus [`COLUMN_BIAS`], modulo 2^128.
+    biased: Vec<u128>,
+    /// The column and the remaining multiple of 2^128, for about one integer in 5,000 of a folded row.
+    overflows: Vec<(usize, Scalar)>,
+}
+
+impl From<Vec<u128>> for RowIntegers {
+    fn from(biased: Vec<u128>) -> Self {
+        Self {
+            biased,
+            overflows: Vec::new(),
+        }
+    }
 }
 
 pub(crate) struct Claim {
@@ -53,8 +66,10 @@ pub(crate) struct Claim {
     pub rows: Vec<RowClaim>,
     /// The weights of `Q`. Other columns have none.
     column_weights: Vec<(Range<usize>, Scalar)>,
-    /// The weights of one run's words: in the projection equation, and in the fingerprints.
-    patterns: [Row; 2],
+    /// The weights of one run's words in the projection equation.
+    projection_pattern: Vec<[u64; 2]>,
+    /// Their weights in the fingerprints.
+    fingerprint_pattern: Vec<[u64; 3]>,
     /// The length of the part of a pattern that lies in one row.
     part_length: usize,
     pub target: Scalar,
@@ -78,25 +93,27 @@ impl Claim {
             .append_message(&[cast_slice(&proof.fingerprints)]);
         let mut keystream = transcript.open_stream(0);
         let range_weights = sample_integers(&mut keystream, RANGE_COUNT);
-        let mut column_integers = weigh_columns(layout, challenges, columns, check_matrix);
         // An unused column has a random weight and no projection, so it must be zero.
         let unused_weights = sample_integers(
             &mut keystream,
             layout.rows_per_run() * row_length - layout.run_length(),
         );
-        column_integers.extend(unused_weights.iter().map(|weight| bias_integer(*weight, 0)));
-        let word_weights = combine_range_rows(
+        let mut folded_rows = weigh_columns(layout, challenges, columns, check_matrix);
+        let last_row = folded_rows.last_mut().expect("a run has a row");
+        (last_row.biased).extend(unused_weights.iter().map(|weight| weight + COLUMN_BIAS));
+        let word_rows = combine_range_rows(
             challenges,
             &range_weights,
+            COLUMN_BIAS,
             words.word_row_count(),
             row_length,
         );
-        let pad_weights = (range_weights.chunks(row_length)).map(|weights| {
-            Vec::from_iter((weights.iter().copied().chain(iter::repeat(0))).take(row_length))
+        let pad_rows = range_weights.chunks(row_length).map(|weights| {
+            let padded = weights.iter().chain(iter::repeat(&0)).take(row_length);
+            Vec::from_iter(padded.map(|weight| weight + COLUMN_BIAS))
         });
-        let rows = (column_integers.chunks(row_length))
-            .map(|integers| RowIntegers::Biased(integers.to_vec()))
-            .chain((word_weights.into_iter().chain(pad_weights)).map(RowIntegers::NonNegative))
+        let rows = (folded_rows.into_iter())
+            .chain(word_rows.into_iter().chain(pad_rows).map(RowIntegers::from))
             .map(|integers| RowClaim {
                 norm_weight: Scalar::ZERO,
                 integers,
@@ -105,7 +122,6 @@ impl Claim {
                 blinding_weight: Scalar::ZERO,
             })
             .collect();
-        drop(column_integers);
 
         let pad_weight = sample_scalar(&mut keystream);
         let [low, high] = bytemuck::cast(INTEGER_BIAS);
@@ -116,11 +132,13 @@ impl Claim {
                 &vec![[low, high]; proof.masked_integers.len()],
             )
             - fingerprint_sum;
+        let (projection_pattern, fingerprint_pattern) = build_patterns(&words, challenges, weights);
         let mut claim = Self {
             transcript,
             rows,
             column_weights: Vec::new(),
-            patterns: build_patterns(&words, challenges, weights),
+            projection_pattern,
+            fingerprint_pattern,
             part_length: words.stride.min(row_length),
             target: pad_weight * unmasked_sum
                 + multiply_rows::<2>(
@@ -147,16 +165,14 @@ impl Claim {
 
     /// Returns the `c` of `row`, with the weight of the blinding last.
     pub fn expand_coefficients(&self, row: &RowClaim) -> Vec<Words> {
-        let mut coefficients = match &row.integers {
-            RowIntegers::Biased(integers) => {
-                Vec::from_iter(integers.iter().copied().map(convert_biased_integer))
-            }
-            RowIntegers::NonNegative(integers) => {
-                Vec::from_iter(integers.iter().copied().map(convert_integer))
-            }
-        };
-        coefficients.push(to_words(row.blinding_weight));
-        let [first, second] = self.get_pattern_parts(row.pattern_index);
+        let remove_bias =
+            |biased: &u128| subtract_words(widen_weight(*biased), widen_weight(COLUMN_BIAS));
+        let integers = row.integers.biased.iter().map(remove_bias);
+        let mut coefficients = Vec::from_iter(integers.chain([to_words(row.blinding_weight)]));
+        for (column, overflow) in &row.integers.overflows {
+            coefficients[*column] = add_words(coefficients[*column], to_words(*overflow));
+        }
+        let (first, second) = self.get_pattern_parts(row.pattern_index);
         for (run, factors) in coefficients
             .chunks_mut(self.part_length)
             .zip(&row.run_factors)
@@ -185,39 +201,48 @@ impl Claim {
             &opening[..opening.len() - 1],
             to_scalar(opening[opening.len() - 1]),
         );
-        let pattern_products = Vec::from_iter((0..self.patterns[0].len() / self.part_length).map(
-            |pattern_index| {
-                let multiply_run = |run| {
-                    self.get_pattern_parts(pattern_index)
-                        .map(|part| to_words(multiply_rows(run, part)))
-                };
-                Vec::from_iter(values.chunks_exact(self.part_length).flat_map(multiply_run))
-            },
-        ));
-        let bias_product = multiply_rows(values, &vec![bias_integer(0, 0); values.len()]);
-        let (mut norm_weight, mut inner_product) = (Scalar::ZERO, Scalar::ZERO);
-        for (row, weight) in self.rows.iter().zip(row_weights) {
-            norm_weight += weight * row.norm_weight;
-            let integer_product = match &row.integers {
-                RowIntegers::Biased(integers) => multiply_rows(values, integers) - bias_product,
-                RowIntegers::NonNegative(integers) => {
-                    multiply_rows::<2>(values, cast_slice(integers))
-                }
-            };
-            inner_product += weight
-                * (integer_product
-                    + multiply_rows(
-                        &pattern_products[row.pattern_index],
-                        row.run_factors.as_flattened(),
-                    )
-                    + row.blinding_weight * blinding);
+        let pattern_count = self.projection_pattern.len() / self.part_length;
+        let pattern_products = Vec::from_iter((0..pattern_count).map(|pattern_index| {
+            let (first, second) = self.get_pattern_parts(pattern_index);
+            let multiply_run =
+                |run| [multiply_rows(run, first), multiply_rows(run, second)].map(to_words);
+            Vec::from_iter(values.chunks_exact(self.part_length).flat_map(multiply_run))
+        }));
+        let bias_product =
+            Scalar::from(COLUMN_BIAS) * multiply_rows(values, &vec![[1]; values.len()]);
+        // The terms of each row: its `mu`, the weight of its blinding, and the rest of its inner product.
+        let mut terms = [(); 3].map(|()| Vec::with_capacity(self.rows.len()));
+        for row in &self.rows {
+            let overflows = row.integers.overflows.iter();
+            let product = overflows.fold(
+                multiply_rows::<2>(values, cast_slice(&row.integers.biased)),
+                |sum, (column, overflow)| sum + overflow * to_scalar(values[*column]),
+            );
+            let pattern_product = multiply_rows(
+                &pattern_products[row.pattern_index],
+                row.run_factors.as_flattened(),
+            );
+            let rest = subtract_words(
+                add_words(to_words(product), to_words(pattern_product)),
+                to_words(bias_product),
+            );
+            terms[0].push(to_words(row.norm_weight));
+            terms[1].push(to_words(row.blinding_weight));
+            terms[2].push(rest);
         }
+        let row_weights = Vec::from_iter(row_weights.iter().copied().map(to_words));
+        let [norm_weight, blinding_weight, rest] =
+            terms.map(|terms| multiply_rows(&terms, &row_weights));
+        let inner_product = rest + blinding_weight * blinding;
         norm_weight * self.multiply_weighted(values, values) + challenge * inner_product
     }
 
-    fn get_pattern_parts(&self, pattern_index: usize) -> [&[Words]; 2] {
-        (self.patterns.each_ref())
-            .map(|pattern| &pattern[pattern_index * self.part_length..][..self.part_length])
+    fn get_pattern_parts(&self, pattern_index: usize) -> (&[[u64; 2]], &[[u64; 3]]) {
+        let part = pattern_index * self.part_length..(pattern_index + 1) * self.part_length;
+        (
+            &self.projection_pattern[part.clone()],
+            &self.fingerprint_pattern[part],
+        )
     }
 
     /// Subtracts the packed words from the projection equation, and adds the words to that of the fingerprints.
@@ -228,17 +253,16 @@ impl Claim {
         weights: &FingerprintWeights,
     ) {
         let (words, slot_count) = (WordLayout::new(layout), layout.runs_per_packed_run());
-        for (run_index, run_weight) in weights.run_weights.iter().enumerate() {
-            let packing_factor = if run_index < layout.run_count() {
-                let slot_factor = compute_power_of_two(
-                    (run_index % slot_count) as u32 * layout.commitment_slot_bits(),
-                );
-                -slot_factor * Scalar::from(challenges.packed_run_weights[run_index / slot_count])
-            } else {
-                Scalar::ZERO
-            };
-            let factors =
-                [packing_factor, self.pad_weight * Scalar::from(*run_weight)].map(to_words);
+        let slot_factors = Vec::from_iter(
+            (0..slot_count as u32)
+                .map(|index| -compute_power_of_two(index * layout.commitment_slot_bits())),
+        );
+        let mut packing_factors = multiply_outer(&challenges.packed_run_weights, &slot_factors);
+        packing_factors.truncate(layout.run_count());
+        let fingerprint_factors = multiply_outer(&weights.run_weights, &[self.pad_weight]);
+        for (run_index, fingerprint_factor) in fingerprint_factors.into_iter().enumerate() {
+            let packing_factor = packing_factors.get(run_index).copied().unwrap_or_default();
+            let factors = [packing_factor, fingerprint_factor];
             let rows = &mut self.rows
                 [layout.rows_per_run() + words.locate_run(run_index) / layout.row_length..];
             for (pattern_index, row) in rows[..words.rows_per_run].iter_mut().enumerate() {
@@ -272,18 +296,22 @@ impl Claim {
         self.column_weights = (first_row.iter().map(WordGroup::list_entries))
             .zip(sample_group_weights(first_row, keystream))
             .collect();
-        for group in &groups {
-            let (row_index, column) = (
-                group.words.start / row_length,
-                group.words.start % row_length,
-            );
-            if group.leader_index.is_some() {
+        // Each row's thresholds under the weights of their positions. A group with a leader has none.
+        let position_weights = Vec::from_iter(
+            self.column_weights
+                .iter()
+                .map(|(_, weight)| to_words(*weight)),
+        );
+        for groups in groups
+            .chunk_by(|left, right| left.words.start / row_length == right.words.start / row_length)
+        {
+            let row_index = groups[0].words.start / row_length;
+            if groups.iter().any(|group| group.leader_index.is_some()) {
                 rows[row_index].norm_weight = rows[0].norm_weight;
             }
-            let position = first_row.partition_point(|other| other.words.start < column);
+            let thresholds = Vec::from_iter(groups.iter().map(|group| group.threshold));
             self.target += rows[row_index].norm_weight
-                * self.column_weights[position].1
-                * Scalar::from(group.threshold);
+                * multiply_rows::<2>(&position_weights, cast_slice(&thresholds));
         }
     }
 }
@@ -300,71 +328,151 @@ fn sample_scalar(keystream: &mut Keystream) -> Scalar {
     sample_wide_weights(keystream, 1)[0].into()
 }
 
-fn sample_integers(keystream: &mut Keystream, count: usize) -> Vec<i128> {
+fn sample_integers(keystream: &mut Keystream, count: usize) -> Vec<u128> {
     let weights = sample_wide_weights(keystream, count).into_iter();
     weights
-        .map(|weight| (weight >> (u128::BITS - RANGE_WEIGHT_BITS)).cast_signed())
+        .map(|weight| weight >> (u128::BITS - RANGE_WEIGHT_BITS))
         .collect()
 }
 
-/// Returns `sum(2^(30 * i) * (gamma_i^T * Pi + delta_i^T * C))`, for each of the `W` columns.
+/// Returns `sum(2^(30 * i) * (gamma_i^T * Pi + delta_i^T * C))` for each of the `W` columns, by folded row.
 fn weigh_columns(
     layout: &Layout,
     challenges: &Challenges,
     columns: &Columns,
     check_matrix: Option<&CheckMatrix>,
-) -> Vec<BiasedInteger> {
-    let mut integers = Vec::with_capacity(layout.run_length());
-    let mut limbs = [[0; TILE_LENGTH]; GAMMA_COUNT];
-    for stripe_index in 0..layout.stripe_count() {
-        dispatch!(|_simd| for (index, limbs) in limbs.iter_mut().enumerate() {
-            columns.write_integers(stripe_index, index, limbs);
+) -> Vec<RowIntegers> {
+    let (row_length, deltas) = (layout.row_length, CheckWeights::new(&challenges.deltas));
+    let mut rows = Vec::from_iter(
+        (0..layout.rows_per_run()).map(|_| RowIntegers::from(Vec::with_capacity(row_length))),
+    );
+    let (mut overflows, mut words) = ([0; TILE_LENGTH], [[0; 2]; TILE_LENGTH]);
+    for (stripe_index, mut limbs) in columns.list_stripes().iter().copied().enumerate() {
+        let has_overflow = dispatch!(|simd| {
             if let Some(matrix) = check_matrix {
-                matrix.add_column_weights(stripe_index, &challenges.deltas[index], limbs);
+                matrix.add_column_weights(simd, stripe_index, &deltas, &mut limbs);
             }
+            join_limbs(&limbs, &mut words, &mut overflows)
         });
-        integers.extend((0..TILE_LENGTH).map(|column| {
-            let [a, b, c, d] = limbs.each_ref().map(|limbs| i128::from(limbs[column]));
-            bias_integer(
-                a + (b << RESIDUE_BITS) + (c << (2 * RESIDUE_BITS)),
-                d << (3 * RESIDUE_BITS - 64),
-            )
-        }));
+        let start = stripe_index * TILE_LENGTH;
+        for (words, row) in words
+            .chunks(row_length)
+            .zip(&mut rows[start / row_length..])
+        {
+            row.biased
+                .extend(words.iter().map(|words| bytemuck::cast::<_, u128>(*words)));
+        }
+        if has_overflow {
+            for (column, multiple) in (start..)
+                .zip(overflows)
+                .filter(|(_, multiple)| *multiple != 0)
+            {
+                let overflow =
+                    to_scalar(convert_integer(multiple.into())) * compute_power_of_two(128);
+                rows[column / row_length]
+                    .overflows
+                    .push((column % row_length, overflow));
+            }
+        }
     }
-    integers
+    rows
 }
 
+/// Writes the low two words of each `sum(2^(30 * i) * c_i) + COLUMN_BIAS`, and the multiples of 2^128
+/// that remain. Returns whether any of those is not zero.
+#[inline(always)]
+fn join_limbs(
+    ColumnWeights(limbs): &ColumnWeights,
+    words: &mut [[u64; 2]; TILE_LENGTH],
+    overflows: &mut [i64; TILE_LENGTH],
+) -> bool {
+    const LAST_POSITION: u32 = 3 * RESIDUE_BITS;
+
+    let mut overflow_bits = 0;
+    for (column, words) in words.iter_mut().enumerate() {
+        let get_integer = |index: usize| {
+            i64::from(limbs[index][0][column]) + (i64::from(limbs[index][1][column]) << LIMB_BITS)
+        };
+        let first = get_integer(0);
+        let second = get_integer(1) + (first >> RESIDUE_BITS);
+        let third = get_integer(2) + (second >> RESIDUE_BITS);
+        let last = get_integer(3) + (third >> RESIDUE_BITS) + (COLUMN_BIAS >> LAST_POSITION) as i64;
+        let mask = i64::from(RESIDUE_MASK);
+        *words = [
+            (first & mask | (second & mask) << RESIDUE_BITS | third << (2 * RESIDUE_BITS))
+                .cast_unsigned(),
+            ((third & mask) >> (64 - 2 * RESIDUE_BITS) | last << (LAST_POSITION - 64))
+                .cast_unsigned(),
+        ];
+        overflows[column] = last >> (u128::BITS - LAST_POSITION);
+        overflow_bits |= overflows[column];
+    }
+    overflow_bits != 0
+}
+
+/// Returns the weights of one run's words: in the projection equation, and in the fingerprints.
 fn build_patterns(
     words: &WordLayout,
     challenges: &Challenges,
     weights: &FingerprintWeights,
-) -> [Row; 2] {
-    let [mut projection_sums, mut fingerprint_sums] = [(); 2].map(|()| vec![[0; 8]; words.stride]);
-    let widen_entries = |entries: &[u32]| {
-        Vec::from_iter(entries.iter().map(|entry| convert_integer((*entry).into())))
+) -> (Vec<[u64; 2]>, Vec<[u64; 3]>) {
+    let (mut projections, mut fingerprints) =
+        (vec![0_u128; words.stride], vec![[0; 3]; words.stride]);
+    let add_products = |sums: &mut [[u64; 3]], entries: &[u32], weight: u128| {
+        for (sum, entry) in sums.iter_mut().zip(entries) {
+            let [low, middle, high, ..] =
+                multiply_wide(&widen_weight(weight), &[u64::from(*entry)]);
+            *sum = add_wrapping(*sum, [low, middle, high]);
+        }
     };
     let (gamma_weights, codeword_weights) = weights.form_weights.split_at(GAMMA_COUNT);
     for (index, gamma_weight) in gamma_weights.iter().enumerate() {
-        let (gamma, power) = (
-            widen_entries(&challenges.gammas[index]),
-            1 << (RESIDUE_BITS as usize * index),
-        );
-        add_scaled_row(&mut projection_sums, &gamma, power);
-        add_scaled_row(
-            &mut projection_sums[words.check_offset..],
-            &widen_entries(&challenges.deltas[index]),
-            power,
-        );
-        add_scaled_row(&mut fingerprint_sums, &gamma, *gamma_weight);
+        let (gamma, delta) = (&challenges.gammas[index], &challenges.deltas[index]);
+        for (offset, entries) in [(0, &gamma[..]), (words.check_offset, delta)] {
+            for (sum, entry) in projections[offset..].iter_mut().zip(entries) {
+                *sum += u128::from(*entry) << (RESIDUE_BITS as usize * index);
+            }
+        }
+        add_products(&mut fingerprints, gamma, *gamma_weight);
     }
-    for (sums, weight) in fingerprint_sums[words.check_offset..]
+    for (sums, weight) in fingerprints[words.check_offset..]
         .chunks_mut(DIGIT_FACTORS.len())
         .zip(codeword_weights)
     {
-        add_scaled_row(sums, &widen_entries(&DIGIT_FACTORS), *weight);
+        add_products(sums, &DIGIT_FACTORS, *weight);
     }
-    [
-        reduce_sums(&projection_sums),
-        reduce_sums(&fingerprint_sums),
-    ]
+    (cast_slice(&projections).to_vec(), fingerprints)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytemuck::Zeroable;
+    use num_bigint::BigInt;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn joined_limbs_equal_their_integer() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for (bound, expects_overflow) in [(1 << 21, false), (1 << 25, true)] {
+            let mut limbs = ColumnWeights::zeroed();
+            (limbs.0.as_flattened_mut().as_flattened_mut())
+                .fill_with(|| rng.random_range(-bound..bound));
+            let (mut overflows, mut words) = ([0; TILE_LENGTH], [[0; 2]; TILE_LENGTH]);
+            assert_eq!(
+                join_limbs(&limbs, &mut words, &mut overflows),
+                expects_overflow
+            );
+            for (column, words) in words.into_iter().enumerate() {
+                let expected = (limbs.0.as_flattened().iter().rev())
+                    .fold(BigInt::ZERO, |sum, limbs| {
+                        (sum << LIMB_BITS) + limbs[column]
+                    });
+                let actual =
+                    (BigInt::from(overflows[column]) << 128) + bytemuck::cast::<_, u128>(words);
+                assert_eq!(actual - COLUMN_BIAS, expected);
+            }
+        }
+    }
 }

@@ -64,20 +64,27 @@ pub(crate) fn write_range_values(
     is_hiding
 }
 
-/// Returns `weights^T * M`, for each of `row_count` word rows.
+/// Returns `weights^T * M + bias`, for each of `row_count` word rows.
 pub(crate) fn combine_range_rows(
     challenges: &Challenges,
-    weights: &[i128],
+    weights: &[u128],
+    bias: u128,
     row_count: usize,
     row_length: usize,
-) -> Vec<Vec<i128>> {
+) -> Vec<Vec<u128>> {
     let mut columns = vec![[0_u8; BAND_SIZE]; row_length];
-    let mut rows = Vec::from_iter((0..row_count).map(|_| vec![0; row_length]));
-    let mut tables = [[0_i128; 256]; BAND_SIZE];
+    let mut rows = Vec::from_iter((0..row_count).map(|_| vec![bias; row_length]));
+    // With a table for each half, a byte is an index that needs no shift.
+    let mut tables = [[[0_u64; 256]; 2]; BAND_SIZE];
+    let join_halves = |low: u64, high: u64| u128::from(high) << 64 | u128::from(low);
     for (band_index, weights) in weights.chunks(BAND_LENGTH).enumerate() {
-        for (table, weights) in tables.iter_mut().zip(weights.chunks(8)) {
-            for byte in 1..256_usize {
-                table[byte] = table[byte & (byte - 1)] + weights[byte.trailing_zeros() as usize];
+        for ([lows, highs], weights) in tables.iter_mut().zip(weights.chunks(8)) {
+            for (bit_index, weight) in weights.iter().enumerate() {
+                for byte in 0..1 << bit_index {
+                    let sum = join_halves(lows[byte], highs[byte]) + weight;
+                    [lows[byte | 1 << bit_index], highs[byte | 1 << bit_index]] =
+                        bytemuck::cast(sum);
+                }
             }
         }
         let mut band = challenges.open_range_band(band_index);
@@ -87,7 +94,9 @@ pub(crate) fn combine_range_rows(
                 *sum = tables
                     .iter()
                     .zip(bytes)
-                    .fold(*sum, |sum, (table, byte)| sum + table[usize::from(*byte)]);
+                    .fold(*sum, |sum, ([lows, highs], byte)| {
+                        sum + join_halves(lows[usize::from(*byte)], highs[usize::from(*byte)])
+                    });
             }
         }
     }

@@ -10,7 +10,9 @@ use crate::challenges::{Challenges, FingerprintWeights};
 use crate::claim::Claim;
 use crate::column_weights::Columns;
 use crate::errors::RandomnessError;
-use crate::group::scalars::{Words, add_scaled_row, reduce_sums, sample_wide_weights, to_words};
+use crate::group::scalars::{
+    Words, add_scaled_row, multiply_outer, reduce_sums, sample_wide_weights, to_words,
+};
 use crate::group::{AddendTable, Generators, Kernel, Point, multiply_public_scalars};
 use crate::keystream::{Keystream, derive_digest, draw_randomness};
 use crate::proof::Proof;
@@ -200,7 +202,8 @@ impl BatchVerifier {
         let mut row_weights = (steps.iter().rev()).fold(vec![Scalar::ONE], |weights, step| {
             weights
                 .iter()
-                .flat_map(|weight| [weight - weight * step, weight * step])
+                .map(|weight| (weight, weight * step))
+                .flat_map(|(weight, product)| [weight - product, product])
                 .collect()
         });
         row_weights.truncate(claim.rows.len());
@@ -215,14 +218,7 @@ impl BatchVerifier {
             .for_each(|weight| *weight *= row_factor);
         let (folded_weights, auxiliary_weights) =
             row_weights.split_at(self.round.layout.rows_per_run());
-        let mut factors = Vec::from_iter((challenges.packed_run_weights.iter()).flat_map(
-            |run_weight| {
-                folded_weights
-                    .iter()
-                    .map(|weight| weight * Scalar::from(*run_weight))
-            },
-        ));
-        factors.extend(auxiliary_weights);
+        let mut factors = auxiliary_weights.to_vec();
         // The factor of the commitment to the claim's value, from the last step back to the first.
         let mut factor = claim_weight * challenge * challenge;
         let step_factors = Vec::from_iter(steps.iter().rev().map(|step| {
@@ -238,7 +234,11 @@ impl BatchVerifier {
             opening: proof.opening.clone(),
             value: factor * claim.target - claim_weight * value,
             points,
-            factors: factors.into_iter().map(to_words).collect(),
+            factors: [
+                multiply_outer(&challenges.packed_run_weights, folded_weights),
+                factors.into_iter().map(to_words).collect(),
+            ]
+            .concat(),
         })
     }
 }

@@ -3,11 +3,14 @@
 //! `Gamma` has random symbols, and `C` holds the balanced base-41 digits of `Gamma * A`. So the
 //! check words `C * x` are small enough for the proof, and recombine to `Gamma * A * x`.
 
-use super::{CODE_LENGTH, MODULUS, combine_words, get_twiddles, reverse_index, sample_symbols};
+use super::codewords::{BLOCK_LENGTH, Block, ROUNDING_BIAS, multiply_add, write_codeword};
+use super::{CODE_LENGTH, MODULUS, combine_words, sample_symbols};
 use crate::buffer::Buffer;
+use crate::column_weights::{ColumnWeights, LIMB_BITS};
 use crate::keystream::Keystream;
-use crate::simd::dispatch;
-use crate::tile::TILE_LENGTH;
+use crate::link::GAMMA_COUNT;
+use crate::simd::{Simd, dispatch};
+use crate::tile::{TILE_LENGTH, Tile};
 
 /// The rows of `Gamma`. A wrong syndrome passes all of them with probability below 2^-128.
 pub(crate) const CODEWORD_COUNT: usize = 8;
@@ -53,19 +56,17 @@ pub(crate) struct CheckMatrix(Vec<[[i8; TILE_LENGTH]; CHECK_WORD_COUNT]>);
 impl CheckMatrix {
     pub fn new(combinations: &Combinations, stripe_count: usize) -> Self {
         let mut stripes = vec![[[0; TILE_LENGTH]; CHECK_WORD_COUNT]; stripe_count];
-        let mut buffer = Buffer::<u32>::new(CODE_LENGTH);
+        let mut buffer = Buffer::<Block>::new(CODE_LENGTH / BLOCK_LENGTH);
         let codeword = &mut *buffer;
         for (codeword_index, combination) in combinations.0.iter().enumerate() {
-            codeword.fill(0);
-            // The inverse transform of reversed evaluations is the transpose of the forward one.
-            for (index, symbol) in combination.iter().enumerate() {
-                codeword[CODE_LENGTH - 1 - reverse_index(index)] = *symbol;
-            }
-            get_twiddles().transform_inverse(codeword);
-            dispatch!(|_simd| for (stripe, symbols) in
-                stripes.iter_mut().zip(codeword.as_chunks().0)
-            {
-                split_digits(symbols, &mut stripe.as_chunks_mut().0[codeword_index]);
+            dispatch!(|simd| {
+                write_codeword(simd, combination, stripe_count * TILE_LENGTH, codeword);
+                for (stripe, symbols) in stripes
+                    .iter_mut()
+                    .zip(codeword.as_flattened().as_chunks().0)
+                {
+                    split_digits(simd, symbols, &mut stripe.as_chunks_mut().0[codeword_index]);
+                }
             });
         }
         Self(stripes)
@@ -82,50 +83,76 @@ impl CheckMatrix {
         words
     }
 
-    /// Adds one stripe of `weights^T * C` to `sums`. The weights are below 2^30.
+    /// Adds one stripe of each `delta_i^T * C` to `columns`. A limb grows by less than `24 * 20 * 2^15`.
     #[inline(always)]
-    pub fn add_column_weights(
+    pub fn add_column_weights<S: Simd>(
         &self,
+        simd: S,
         stripe_index: usize,
-        weights: &[u32; CHECK_WORD_COUNT],
-        sums: &mut [i64; TILE_LENGTH],
+        weights: &CheckWeights,
+        columns: &mut ColumnWeights,
     ) {
-        // Two limbs of 15 bits keep the sums within 32-bit lanes.
-        let (mut low_sums, mut high_sums) = ([0; TILE_LENGTH], [0; TILE_LENGTH]);
-        for (digits, weight) in self.0[stripe_index].iter().zip(weights) {
-            let (low, high) = (
-                i32::from(*weight as i16 & i16::MAX),
-                i32::from((weight >> 15) as i16),
-            );
-            for index in 0..TILE_LENGTH {
-                low_sums[index] += i32::from(digits[index]) * low;
-                high_sums[index] += i32::from(digits[index]) * high;
+        let limbs: &mut [Tile; 2 * GAMMA_COUNT] = bytemuck::cast_mut(columns);
+        for start in (0..TILE_LENGTH).step_by(S::LANES) {
+            let mut sums = [simd.splat(0); 2 * GAMMA_COUNT];
+            for (sum, limbs) in sums.iter_mut().zip(&*limbs) {
+                *sum = simd.load(&limbs[start..]);
             }
-        }
-        for index in 0..TILE_LENGTH {
-            sums[index] += i64::from(low_sums[index]) + (i64::from(high_sums[index]) << 15);
+            for ([low, high], weights) in self.0[stripe_index].as_chunks().0.iter().zip(&weights.0)
+            {
+                let digits = simd.load_byte_pairs(&low[start..], &high[start..]);
+                for (sum, weight) in sums.iter_mut().zip(weights) {
+                    *sum = simd.add(*sum, simd.multiply_halves(digits, simd.splat(*weight)));
+                }
+            }
+            for (sum, limbs) in sums.into_iter().zip(&mut *limbs) {
+                simd.store(&mut limbs[start..], sum);
+            }
         }
     }
 }
 
+/// The limbs of the `delta_i`: for each pair of rows of `C`, then by `i` and limb, one row in each half.
+pub(crate) struct CheckWeights([[u32; 2 * GAMMA_COUNT]; CHECK_WORD_COUNT / 2]);
+
+impl CheckWeights {
+    /// The weights are below 2^30.
+    pub fn new(deltas: &[[u32; CHECK_WORD_COUNT]; GAMMA_COUNT]) -> Self {
+        let get_limb = |row_index: usize, index: usize| {
+            (deltas[index / 2][row_index] >> (index as u32 % 2 * LIMB_BITS)) % (1 << LIMB_BITS)
+        };
+        Self(std::array::from_fn(|pair_index| {
+            std::array::from_fn(|index| {
+                get_limb(2 * pair_index, index) | get_limb(2 * pair_index + 1, index) << 16
+            })
+        }))
+    }
+}
+
+/// Writes the digits of the centered residue of each of `symbols`, which are below 2^16 in magnitude.
+/// Each divisor is odd, so no quotient is near a tie.
 #[inline(always)]
-pub(super) fn split_digits(
-    symbols: &[u32; TILE_LENGTH],
+pub(super) fn split_digits<S: Simd>(
+    _simd: S,
+    symbols: &[f32; TILE_LENGTH],
     rows: &mut [[i8; TILE_LENGTH]; DIGIT_COUNT],
 ) {
-    let center_digit = |digit: u32| digit as i8 - (DIGIT_BASE / 2) as i8;
-    // It can exceed the quotient by 1 for a dividend above 2^15. A test checks every symbol.
-    let divide_by_base = |value: u32| (value * 51_151) >> 21;
     for (index, symbol) in symbols.iter().enumerate() {
-        let biased =
-            symbol + DIGIT_BASE.pow(3) / 2 - if *symbol > MODULUS / 2 { MODULUS } else { 0 };
-        let middle = divide_by_base(biased);
-        let middle = middle - u32::from(middle * DIGIT_BASE > biased);
-        let high = divide_by_base(middle);
-        rows[0][index] = center_digit(biased - DIGIT_BASE * middle);
-        rows[1][index] = center_digit(middle - DIGIT_BASE * high);
-        rows[2][index] = center_digit(high);
+        let (_, centered) = divide_rounded::<S>(*symbol, MODULUS);
+        let (high, rest) = divide_rounded::<S>(centered, DIGIT_FACTORS[2]);
+        let (middle, low) = divide_rounded::<S>(rest, DIGIT_BASE);
+        rows[0][index] = (low + ROUNDING_BIAS).to_bits() as i8;
+        rows[1][index] = middle;
+        rows[2][index] = high;
     }
+}
+
+/// Returns the nearest quotient and its remainder.
+#[inline(always)]
+fn divide_rounded<S: Simd>(dividend: f32, divisor: u32) -> (i8, f32) {
+    let biased = multiply_add::<S>(dividend, 1.0 / divisor as f32, ROUNDING_BIAS);
+    let remainder = multiply_add::<S>(biased - ROUNDING_BIAS, -(divisor as f32), dividend);
+    (biased.to_bits() as i8, remainder)
 }
 
 /// Splits each value into `2^16 * high + low + 2^15`, so that the products have 16-bit operands.

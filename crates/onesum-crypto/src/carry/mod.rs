@@ -5,12 +5,13 @@
 //! The functions of this file run in constant time in their symbols, except where they say so.
 
 mod check_matrix;
+mod codewords;
 mod decoder;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use check_matrix::{
-    CHECK_WORD_COUNT, CODEWORD_COUNT, CheckMatrix, Combinations, DIGIT_FACTORS,
+    CHECK_WORD_COUNT, CODEWORD_COUNT, CheckMatrix, CheckWeights, Combinations, DIGIT_FACTORS,
 };
 pub(crate) use decoder::find_carries;
 

@@ -1,7 +1,9 @@
 use rand::prelude::*;
 
 use super::check_matrix::split_digits;
+use super::codewords::{BLOCK_LENGTH, write_codeword};
 use super::*;
+use crate::Backend;
 use crate::tile::TILE_LENGTH;
 
 const RUN_LENGTH: usize = 25_088;
@@ -45,17 +47,59 @@ fn syndrome_matches_its_definition() {
 
 #[test]
 fn digits_recombine_for_every_symbol() {
-    for start in (0..MODULUS).step_by(TILE_LENGTH) {
-        let symbols = std::array::from_fn(|index| (start + index as u32) % MODULUS);
-        let mut rows = [[0; TILE_LENGTH]; 3];
-        split_digits(&symbols, &mut rows);
-        assert!(rows.as_flattened().iter().all(|digit| digit.abs() <= 20));
-        for (index, symbol) in symbols.into_iter().enumerate() {
-            let value = (rows.iter().rev()).fold(0, |sum, row| 41 * sum + i128::from(row[index]));
-            assert!(
-                value.abs() <= 32_768 && CODE_PRIME.reduce(value) == symbol,
-                "symbol {symbol}"
-            );
+    for backend in Backend::list_supported() {
+        for start in (-1 << 16..1 << 16).step_by(TILE_LENGTH) {
+            let symbols = std::array::from_fn(|index| (start + index as i32) as f32);
+            let mut rows = [[0; TILE_LENGTH]; 3];
+            backend.run_scoped(|| dispatch!(|simd| split_digits(simd, &symbols, &mut rows)));
+            assert!(rows.as_flattened().iter().all(|digit| digit.abs() <= 20));
+            for (index, symbol) in (start..).take(TILE_LENGTH).enumerate() {
+                let value =
+                    (rows.iter().rev()).fold(0, |sum, row| 41 * sum + i32::from(row[index]));
+                assert!(
+                    value.abs() <= 32_768 && (value - symbol) % 65_537 == 0,
+                    "symbol {symbol}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn codewords_match_the_integer_transform() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for (length, column_count) in [
+        (128, 1024),
+        (256, 2304),
+        (257, CODE_LENGTH),
+        (1496, 28_672),
+        (4096, CODE_LENGTH),
+    ] {
+        let random = Vec::from_iter((0..length).map(|_| rng.random_range(..MODULUS)));
+        for symbols in [random, vec![MODULUS - 1; length]] {
+            // The inverse transform of reversed evaluations is the transpose of the forward one.
+            let mut expected = vec![0; CODE_LENGTH];
+            for (index, symbol) in symbols.iter().enumerate() {
+                expected[CODE_LENGTH - 1 - reverse_index(index)] = *symbol;
+            }
+            get_twiddles().transform_inverse(&mut expected);
+            for backend in Backend::list_supported() {
+                let mut blocks = vec![[0.5; BLOCK_LENGTH]; CODE_LENGTH / BLOCK_LENGTH];
+                backend.run_scoped(|| {
+                    dispatch!(|simd| write_codeword(simd, &symbols, column_count, &mut blocks))
+                });
+                for (value, symbol) in blocks.as_flattened().iter().zip(&expected[..column_count]) {
+                    assert!(
+                        value.abs() < 36_864.0 && value.fract() == 0.0,
+                        "length {length}"
+                    );
+                    assert_eq!(
+                        CODE_PRIME.reduce(*value as i128),
+                        *symbol,
+                        "length {length}"
+                    );
+                }
+            }
         }
     }
 }

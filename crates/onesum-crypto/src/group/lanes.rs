@@ -13,6 +13,8 @@ use subtle::Choice;
 
 use super::field::{Element, Field};
 use super::point::{IDENTITY, Point};
+#[cfg(target_arch = "x86_64")]
+use crate::simd::Avx2;
 use crate::simd::{Backend, InstructionSet};
 
 /// The most lanes of any [`Vector`].
@@ -27,7 +29,7 @@ pub(crate) enum Kernel {
     #[cfg(target_arch = "x86_64")]
     Ifma(super::x86::Ifma),
     #[cfg(target_arch = "x86_64")]
-    Fma(super::x86::Fma),
+    Fma(Avx2),
     #[cfg(target_arch = "aarch64")]
     Neon,
     Portable,
@@ -51,15 +53,13 @@ impl Kernel {
 
     /// Returns the fastest kernel that this thread's backend permits.
     pub fn get_current() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        let detect_fma = || super::x86::Fma::detect().map_or(Self::Portable, Self::Fma);
         match Backend::get_current().0 {
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx512(_) => {
-                super::x86::Ifma::detect().map_or_else(detect_fma, Self::Ifma)
-            }
+            InstructionSet::Avx512(_) => (super::x86::Ifma::detect().map(Self::Ifma))
+                .or(Avx2::detect().map(Self::Fma))
+                .unwrap_or(Self::Portable),
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx2(_) => detect_fma(),
+            InstructionSet::Avx2(simd) => Self::Fma(simd),
             #[cfg(target_arch = "aarch64")]
             InstructionSet::Neon(_) => Self::Neon,
             InstructionSet::Portable(_) => Self::Portable,
@@ -83,7 +83,8 @@ macro_rules! dispatch_lanes {
             #[cfg(target_arch = "x86_64")]
             group::Kernel::Fma(features) => {
                 type $lanes = group::floating::Floating<std::arch::x86_64::__m256d>;
-                features.vectorize(
+                $crate::simd::Simd::vectorize(
+                    features,
                     #[inline(always)]
                     || $body,
                 )

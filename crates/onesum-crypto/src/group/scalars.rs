@@ -4,6 +4,7 @@ use curve25519_dalek::Scalar;
 
 use crate::buffer::{Buffer, collect_buffer};
 use crate::keystream::Keystream;
+use crate::simd::dispatch;
 
 /// The group order is above 2^252, so no nonzero integer of this width is zero as a scalar.
 pub(crate) const SCALAR_BITS: u32 = 252;
@@ -24,6 +25,28 @@ const NEGATED_INVERSE: u64 = {
     }
     inverse.wrapping_neg()
 };
+
+/// 2^256, 2^512 and 2^768, modulo the group order.
+const RADIX_POWERS: [Words; 3] = [
+    [
+        0xd6ec_3174_8d98_951d,
+        0xc6ef_5bf4_737d_cf70,
+        0xffff_ffff_ffff_fffe,
+        0x0fff_ffff_ffff_ffff,
+    ],
+    [
+        0xa406_11e3_449c_0f01,
+        0xd00e_1ba7_6885_9347,
+        0xceec_73d2_17f5_be65,
+        0x0399_411b_7c30_9a3d,
+    ],
+    [
+        0x2a9e_4968_7b83_a2db,
+        0x2783_24e6_aef7_f3ec,
+        0x8065_dc6c_04ec_5b65,
+        0x0e53_0b77_3599_cec7,
+    ],
+];
 
 pub(crate) fn to_words(scalar: Scalar) -> Words {
     bytemuck::cast(scalar.to_bytes())
@@ -77,26 +100,15 @@ pub(crate) fn add_words(left: Words, right: Words) -> Words {
     subtract_words(add_wrapping(left, right), ORDER)
 }
 
-/// A signed integer plus 2^191.
-pub(crate) type BiasedInteger = [u64; 3];
-
-/// Returns the biased form of `low + 2^64 * high`.
-#[inline(always)]
-pub(crate) fn bias_integer(low: i128, high: i128) -> BiasedInteger {
-    let [middle, top] = bytemuck::cast((high + (low >> 64)) ^ i128::MIN);
-    [low as u64, middle, top]
-}
-
-#[inline(always)]
-pub(crate) fn convert_biased_integer([low, middle, top]: BiasedInteger) -> Words {
-    subtract_words([low, middle, top, 0], [0, 0, 1 << 63, 0])
-}
-
 #[inline(always)]
 pub(crate) fn convert_integer(value: i128) -> Words {
-    convert_biased_integer(bias_integer(value, 0))
+    subtract_words(
+        widen_weight(value.cast_unsigned() ^ 1 << 127),
+        widen_weight(1 << 127),
+    )
 }
 
+#[inline(always)]
 pub(crate) fn widen_weight(weight: u128) -> Words {
     bytemuck::cast([weight, 0])
 }
@@ -121,9 +133,9 @@ pub(crate) fn sample_wide_weights(keystream: &mut Keystream, count: usize) -> Ve
 /// Adds `factor * row` to the canonical `sums`.
 pub(crate) fn add_multiple(sums: &mut [Words], row: &[Words], factor: Scalar) {
     let factor = to_montgomery(factor);
-    for (sum, value) in sums.iter_mut().zip(row) {
+    dispatch!(|_simd| for (sum, value) in sums.iter_mut().zip(row) {
         *sum = add_words(*sum, reduce_montgomery(multiply_wide(value, &factor)));
-    }
+    });
 }
 
 /// An unreduced sum of products, which must stay below `2^256 * ORDER`.
@@ -160,15 +172,12 @@ pub(crate) fn reduce_montgomery(mut wide: WideWords) -> Words {
 
 /// Returns `factor * 2^256`, which cancels the division in [`reduce_montgomery`].
 pub(crate) fn to_montgomery(factor: Scalar) -> Words {
-    to_words(Scalar::from_bytes_mod_order_wide(&bytemuck::cast([
-        [0; 32],
-        factor.to_bytes(),
-    ])))
+    reduce_montgomery(multiply_wide(&to_words(factor), &RADIX_POWERS[1]))
 }
 
 /// Returns each of `sums` modulo the group order.
 pub(crate) fn reduce_sums(sums: &[WideWords]) -> Row {
-    let factor = to_montgomery(to_scalar(to_montgomery(Scalar::ONE)));
+    let factor = RADIX_POWERS[1];
     let reduce_sum =
         |sum: &WideWords| reduce_montgomery(multiply_wide(&reduce_montgomery(*sum), &factor));
     collect_buffer(sums.iter().map(reduce_sum))
@@ -177,25 +186,18 @@ pub(crate) fn reduce_sums(sums: &[WideWords]) -> Row {
 /// Adds `weight * row` to `sums`.
 pub(crate) fn add_scaled_row(sums: &mut [WideWords], row: &[Words], weight: u128) {
     let weight: [u64; 2] = bytemuck::cast(weight);
-    for (sum, value) in sums.iter_mut().zip(row) {
+    dispatch!(|_simd| for (sum, value) in sums.iter_mut().zip(row) {
         *sum = add_wrapping(*sum, multiply_wide(value, &weight));
-    }
+    });
 }
 
 /// Returns the inner product of the common prefix of `left` and `right`, with one reduction.
 pub(crate) fn multiply_rows<const COUNT: usize>(left: &[Words], right: &[[u64; COUNT]]) -> Scalar {
     let mut total = [0_u64; 9];
-    // One pass for each word of `right` keeps the four 192-bit sums in registers.
-    for offset in 0..COUNT {
-        let mut columns = [(0_u128, 0_u64); 4];
-        for (left, right) in left.iter().zip(right) {
-            for ((sum, carry_count), word) in columns.iter_mut().zip(left) {
-                let carry;
-                (*sum, carry) = sum.overflowing_add(u128::from(*word) * u128::from(right[offset]));
-                *carry_count += u64::from(carry);
-            }
-        }
-        for (index, (sum, carry_count)) in columns.into_iter().enumerate() {
+    // A pass has two 192-bit sums, because more do not stay in the registers of x86-64.
+    for (offset, start) in (0..2 * COUNT).map(|pass_index| (pass_index / 2, pass_index % 2 * 2)) {
+        let columns = dispatch!(|_simd| sum_columns(left, right, start, offset));
+        for (index, (sum, carry_count)) in (start..).zip(columns) {
             let mut addend = [0; 9];
             addend[offset + index..][..3].copy_from_slice(&[
                 sum as u64,
@@ -205,7 +207,47 @@ pub(crate) fn multiply_rows<const COUNT: usize>(left: &[Words], right: &[[u64; C
             total = add_wrapping(total, addend);
         }
     }
-    let [lowest, high @ ..] = total;
-    let [a, b, c, d] = to_words(Scalar::from_bytes_mod_order_wide(&bytemuck::cast(high)));
-    Scalar::from_bytes_mod_order_wide(&bytemuck::cast([lowest, a, b, c, d, 0, 0, 0]))
+    // `RADIX_POWERS[1]` is below a quarter of the order, so the sum of two products can be reduced.
+    let [a, b, c, d, e, f, g, h, highest] = total;
+    let high = add_wrapping(
+        multiply_wide(&[e, f, g, h], &RADIX_POWERS[1]),
+        multiply_wide(&RADIX_POWERS[2], &[highest]),
+    );
+    let low = multiply_wide(&[a, b, c, d], &RADIX_POWERS[0]);
+    to_scalar(add_words(reduce_montgomery(low), reduce_montgomery(high)))
+}
+
+/// Returns the inner product of word `offset` of `right` with each of two words of `left` from
+/// `start`, and its carries.
+#[inline(always)]
+fn sum_columns<const COUNT: usize>(
+    left: &[Words],
+    right: &[[u64; COUNT]],
+    start: usize,
+    offset: usize,
+) -> [(u128, u64); 2] {
+    let mut columns = [(0_u128, 0_u64); 2];
+    for (left, right) in left.iter().zip(right) {
+        for ((sum, carry_count), word) in columns.iter_mut().zip(&left[start..start + 2]) {
+            let carry;
+            (*sum, carry) = sum.overflowing_add(u128::from(*word) * u128::from(right[offset]));
+            *carry_count += u64::from(carry);
+        }
+    }
+    columns
+}
+
+/// Returns the product of each of `weights` with each of `row`, in that order.
+pub(crate) fn multiply_outer(weights: &[u128], row: &[Scalar]) -> Vec<Words> {
+    let factors = Vec::from_iter(row.iter().copied().map(to_montgomery));
+    let mut products = Vec::with_capacity(weights.len() * row.len());
+    for weight in weights {
+        let weight: [u64; 2] = bytemuck::cast(*weight);
+        products.extend(
+            factors
+                .iter()
+                .map(|factor| reduce_montgomery(multiply_wide(factor, &weight))),
+        );
+    }
+    products
 }

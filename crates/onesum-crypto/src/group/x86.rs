@@ -11,26 +11,6 @@ use bytemuck::cast;
 use super::floating::Doubles;
 use super::lanes::{MULTIPLE_COUNT, Vector};
 
-/// Proves that the processor has AVX2 and FMA.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Fma(());
-
-impl Fma {
-    pub(super) fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Self(()))
-    }
-
-    #[inline(always)]
-    pub(super) fn vectorize<R>(self, kernel: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx2,fma")]
-        fn call<R>(kernel: impl FnOnce() -> R) -> R {
-            kernel()
-        }
-        // SAFETY: `self` proves that the processor has these features.
-        unsafe { call(kernel) }
-    }
-}
-
 /// Proves that the processor has AVX-512 IFMA.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Ifma(());

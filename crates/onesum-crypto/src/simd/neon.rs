@@ -79,6 +79,23 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
+    fn load_byte_pairs(self, low: &[i8], high: &[i8]) -> uint32x4_t {
+        bytemuck::cast([0, 1, 2, 3].map(|index| [i16::from(low[index]), i16::from(high[index])]))
+    }
+
+    #[inline(always)]
+    fn multiply_halves(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
+        let (left, right) = (bytemuck::cast(left), bytemuck::cast(right));
+        // SAFETY: `self` proves that the processor has NEON.
+        bytemuck::cast(unsafe {
+            vpaddq_s32(
+                vmull_s16(vget_low_s16(left), vget_low_s16(right)),
+                vmull_high_s16(left, right),
+            )
+        })
+    }
+
+    #[inline(always)]
     fn multiply_low(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
         // SAFETY: `self` proves that the processor has NEON.
         unsafe { vmulq_u32(left, right) }

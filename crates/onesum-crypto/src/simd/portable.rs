@@ -6,6 +6,8 @@ use super::{Simd, WideTotals};
 pub(crate) struct Portable;
 
 impl Simd for Portable {
+    const HAS_FMA: bool = false;
+
     type Vector = u32;
 
     #[inline(always)]
@@ -48,6 +50,17 @@ impl Simd for Portable {
     #[inline(always)]
     fn reduce_once(self, value: u32, bound: u32) -> u32 {
         std::hint::select_unpredictable(value < bound, value, value.wrapping_sub(bound))
+    }
+
+    #[inline(always)]
+    fn load_byte_pairs(self, low: &[i8], high: &[i8]) -> u32 {
+        bytemuck::cast([i16::from(low[0]), i16::from(high[0])])
+    }
+
+    #[inline(always)]
+    fn multiply_halves(self, left: u32, right: u32) -> u32 {
+        let [a, b, c, d] = bytemuck::cast::<_, [i16; 4]>([left, right]).map(i32::from);
+        (a * c).wrapping_add(b * d).cast_unsigned()
     }
 
     #[inline(always)]
