@@ -6,9 +6,9 @@
 use onesum_client::{ClientError, RequestError, RowCheck, SampleKey, check_status};
 use onesum_protocol::{Document, RoundNumber, VerifiedOutcome};
 
-use crate::download::{DownloadScope, ResultFile};
 use crate::error::Result;
 use crate::http::get_file_size;
+use crate::operation::{DownloadScope, ResultFile};
 use crate::{AbortReason, OnesumError, Participant, RoundResult, Step};
 
 const KEY_FILE: &str = "sample-key";

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use onesum_client::{
-    CheckIn, CheckInOptions, DeviceStore, MAX_SETTLEMENT_TIME, RequestError, Schedule,
-};
+use onesum_client::{CheckIn, DeviceStore, MAX_SETTLEMENT_TIME, RequestError, Schedule};
 use onesum_protocol::api::{CHECK_IN_PATH, build_reservation_path};
-use onesum_protocol::{Document, ModelDigest, Task};
+use onesum_protocol::{Document, ModelDigest};
 
-use crate::cursor::{Cursor, Operation};
-use crate::epochs::ExtraRequest;
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
+use crate::operation::{ExtraRequest, Operation};
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 /// The body of the latest reservation. Background HTTP stacks upload only files.
@@ -31,6 +29,18 @@ pub struct Selection {
     pub upload_in: Duration,
     /// The time to the deadline.
     pub deadline_in: Duration,
+}
+
+/// What a reply leads to.
+pub(crate) enum Progress {
+    Step(Step),
+    /// A check-in has its schedule, and has reserved nothing yet.
+    Schedule(Box<ScheduleReply>),
+}
+
+pub(crate) struct ScheduleReply {
+    pub(crate) schedule: Schedule,
+    pub(crate) cursor: Cursor,
 }
 
 #[uniffi::export]
@@ -56,9 +66,8 @@ impl Participant {
     pub(crate) fn advance_check_in(
         &self,
         mut cursor: Cursor,
-        options: &CheckInOptions,
         reply: Result<HttpReply, RequestError>,
-    ) -> Result<Step> {
+    ) -> Result<Progress> {
         let age = get_reply_age(&reply);
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let task = self.load_trust()?.task;
@@ -69,7 +78,7 @@ impl Participant {
                 if schedule.needs_confirmation
                     && let Some(step) = self.plan_confirmation(&mut cursor)
                 {
-                    return Ok(step);
+                    return Ok(Progress::Step(step));
                 }
                 let (pending_round, open_round) = (schedule.pending_round, schedule.open_round());
                 if let Some(step) = self.plan_evidence_request(
@@ -78,34 +87,40 @@ impl Participant {
                     open_round,
                     MAX_SETTLEMENT_TIME,
                 )? {
-                    return Ok(step);
+                    return Ok(Progress::Step(step));
                 }
                 if let Some(round) = cursor.refused_round {
                     schedule.exclude_rounds(round);
                 }
-                return match schedule.plan_participation(&*self.open_device()?, options)? {
-                    CheckIn::Selected(selection) => {
-                        self.request_reservation(cursor, &task, selection)
-                    }
-                    check_in => Ok(check_in.into()),
-                };
+                return Ok(Progress::Schedule(
+                    ScheduleReply { schedule, cursor }.into(),
+                ));
             }
             Err(error) => error,
         };
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
-            return Ok(step);
+            return Ok(Progress::Step(step));
         }
         cursor.record_error(error, retry_after)?;
-        Ok(self.request_schedule(&cursor))
+        Ok(Progress::Step(self.request_schedule(&cursor)))
     }
 
-    fn request_reservation(
+    pub(crate) fn plan_check_in(
         &self,
-        mut cursor: Cursor,
-        task: &Task,
-        selection: onesum_client::Selection,
-    ) -> Result<Step> {
-        let reservation = selection.sign_reservation(task, self.open_device()?.device());
+        reply: &ScheduleReply,
+        max_upload_in: Duration,
+    ) -> Result<CheckIn> {
+        let (options, device) = (reply.cursor.get_check_in_options(), self.open_device()?);
+        Ok((reply.schedule).plan_participation_within(&*device, &options, max_upload_in)?)
+    }
+
+    /// Requests the reservation without which a selection is not reported.
+    pub(crate) fn reserve_selection(&self, mut cursor: Cursor, check_in: CheckIn) -> Result<Step> {
+        let CheckIn::Selected(selection) = check_in else {
+            return Ok(check_in.into());
+        };
+        let reservation =
+            selection.sign_reservation(&self.load_trust()?.task, self.open_device()?.device());
         let path = (self.store).write_task_file(RESERVATION_FILE, &reservation.to_bytes())?;
         cursor.extra_request = Some(ExtraRequest::Reservation(selection));
         cursor.delay = Duration::ZERO;

@@ -11,8 +11,8 @@ use onesum_protocol::Document;
 use onesum_protocol::api::CONFIRMATION_PATH;
 
 use crate::cursor::Cursor;
-use crate::epochs::ExtraRequest;
 use crate::error::Result;
+use crate::operation::ExtraRequest;
 use crate::{HttpRequest, OpenRound, Participant, Step};
 
 /// The body of the latest request to `/confirmation`.

@@ -11,16 +11,15 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use onesum_client::{
-    CacheFallback, ClientError, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER, RequestError, RetryPolicy,
-    UnconfirmedReply, add_jitter,
+    CacheFallback, CheckInOptions, ClientError, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER,
+    RequestError, RetryPolicy, UnconfirmedReply, add_jitter,
 };
-use onesum_protocol::{Digest, ModelDigest, RoundNumber};
+use onesum_protocol::{Digest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::OnesumError;
-use crate::download::{DownloadScope, ResultFile};
-use crate::epochs::ExtraRequest;
 use crate::error::Result;
+use crate::operation::{ExtraRequest, Operation};
 
 /// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
 const VERSION: u32 = 5;
@@ -42,54 +41,6 @@ const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
 /// The caches get no retry after this many failures, or after one that took [`DEFAULT_RETRY_TIMEOUT`].
 const MAX_CACHE_FAILURE_COUNT: u32 = 8;
-
-/// What a request asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Operation {
-    /// One task if the cursor has a `task_name`, and otherwise all.
-    FindTask,
-    Enroll,
-    InstallCredential,
-    FindRound,
-    CheckIn {
-        training_time: Duration,
-        uplink_bytes_per_second: u64,
-    },
-    Model {
-        round: RoundNumber,
-        digest: ModelDigest,
-    },
-    Upload {
-        round: RoundNumber,
-        is_lookup: bool,
-    },
-    Download {
-        round: RoundNumber,
-        file: ResultFile,
-        #[serde(flatten)]
-        scope: DownloadScope,
-    },
-}
-
-impl Operation {
-    /// Whether the request is the same for every device.
-    fn is_cacheable(self) -> bool {
-        match self {
-            Self::FindTask | Self::CheckIn { .. } | Self::Model { .. } => true,
-            Self::Download { file, .. } => file != ResultFile::Proof,
-            Self::Enroll | Self::InstallCredential | Self::FindRound | Self::Upload { .. } => false,
-        }
-    }
-
-    /// Whether the app may encode or decode tensors after the transfer.
-    pub(crate) fn needs_schemas(self) -> bool {
-        matches!(
-            self,
-            Self::FindRound | Self::CheckIn { .. } | Self::Download { .. }
-        )
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Cursor {
@@ -284,6 +235,20 @@ impl Cursor {
         urls.get((self.url_index as usize + self.failure_count as usize).checked_rem(urls.len())?)
     }
 
+    /// Any other operation than a check-in has the defaults.
+    pub(crate) fn get_check_in_options(&self) -> CheckInOptions {
+        match self.operation {
+            Operation::CheckIn {
+                training_time,
+                uplink_bytes_per_second,
+            } => CheckInOptions {
+                training_time,
+                uplink_bytes_per_second,
+            },
+            _ => CheckInOptions::default(),
+        }
+    }
+
     /// The policy of the aggregators.
     pub(crate) fn get_policy(&mut self) -> &mut RetryPolicy {
         (self.aggregators.as_mut()).expect("both constructors create the policies")
@@ -436,7 +401,43 @@ impl Cursor {
         self.time = self.time.saturating_add(self.delay);
     }
 
-    fn get_url_index(&self) -> usize {
+    /// The policy's timeout, for a request that an aggregator answers at once. A silent aggregator would
+    /// otherwise use up the margin of an upload.
+    pub(crate) fn get_reply_timeout(&self) -> Option<Duration> {
+        let is_prompt = matches!(
+            (self.extra_request, self.operation),
+            (None, Operation::FindRound | Operation::CheckIn { .. })
+                | (
+                    Some(
+                        ExtraRequest::OpenRound { .. }
+                            | ExtraRequest::RoundToConfirm
+                            | ExtraRequest::Reservation(_)
+                    ),
+                    _
+                )
+        );
+        (self.aggregators.as_ref())
+            .filter(|_| is_prompt && self.find_cache_index().is_none())
+            .map(RetryPolicy::get_reply_timeout)
+    }
+
+    /// Recognizes a failure after [`Self::get_reply_timeout`], so that the policy doubles that timeout.
+    pub(crate) fn classify_failure(&self, reason: String) -> RequestError {
+        match self.get_reply_timeout() {
+            Some(timeout) if self.measure_request_age() >= timeout => {
+                RequestError::Timeout(timeout)
+            }
+            _ => RequestError::Connection(reason),
+        }
+    }
+
+    /// The time since the request can first have been sent.
+    pub(crate) fn measure_request_age(&self) -> Duration {
+        (self.start_time.and_then(|time| time.elapsed().ok())).unwrap_or_default()
+    }
+
+    /// The index of the current aggregator.
+    pub(crate) fn get_url_index(&self) -> usize {
         self.aggregators.as_ref().map_or(0, RetryPolicy::url_index)
     }
 
@@ -517,9 +518,8 @@ impl Cursor {
         let now = self.time;
         if self.was_at_cache {
             self.cache_failure_count = self.cache_failure_count.saturating_add(1);
-            let duration = self.start_time.and_then(|time| time.elapsed().ok());
             if self.cache_failure_count >= MAX_CACHE_FAILURE_COUNT
-                || duration >= Some(DEFAULT_RETRY_TIMEOUT)
+                || self.measure_request_age() >= DEFAULT_RETRY_TIMEOUT
             {
                 self.get_current_policy().stop_retrying();
             }

@@ -17,11 +17,11 @@ use onesum_protocol::{
     Digest, Receipt, RoundNumber, Task, Verdict, VerifiedOutcome,
     compute_max_result_size_of_any_round,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::cursor::{Cursor, Operation};
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_file_size};
+use crate::operation::{DownloadScope, Operation, ResultFile};
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 /// How long an aggregator holds a request for a pending outcome.
@@ -45,50 +45,6 @@ impl Participant {
             is_sampled: false,
         };
         self.start_download(RoundNumber(round), scope)
-    }
-}
-
-/// Which files a transfer needs besides the certificates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DownloadScope {
-    pub(crate) needs_members: bool,
-    /// Whether sampled rows stand in for the sum.
-    #[serde(default)]
-    pub(crate) is_sampled: bool,
-}
-
-/// One of a result's files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum ResultFile {
-    Outcome,
-    PreviousOutcome,
-    Sum,
-    Proof,
-    Members,
-    /// The range of the sum at this offset.
-    Sample(usize),
-}
-
-impl ResultFile {
-    /// The files that are stored whole.
-    pub(crate) const ALL: [Self; 5] = [
-        Self::Outcome,
-        Self::PreviousOutcome,
-        Self::Sum,
-        Self::Proof,
-        Self::Members,
-    ];
-
-    pub(crate) fn get_kind(self) -> &'static str {
-        match self {
-            Self::Outcome => "outcome",
-            Self::PreviousOutcome => "previous-outcome",
-            Self::Sum => "sum",
-            Self::Proof => "proof",
-            Self::Members => "members",
-            Self::Sample(_) => "sample",
-        }
     }
 }
 

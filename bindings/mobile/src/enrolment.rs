@@ -9,9 +9,10 @@ use onesum_client::{
 };
 use onesum_protocol::{Credential, Document, ENROLMENTS_PATH};
 
-use crate::cursor::{Cursor, Operation};
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::operation::Operation;
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 /// The body of the latest request to an enrolment server. Background HTTP stacks upload only files.

@@ -12,57 +12,16 @@ use onesum_client::{
 use onesum_protocol::api::{
     EPOCHS_PATH, ErrorCode, MAX_CHAIN_BYTES, WITNESS_PATH, build_outcome_path,
 };
-use onesum_protocol::{Digest, Document, RoundNumber, Trust};
-use serde::{Deserialize, Serialize};
+use onesum_protocol::{Document, RoundNumber, Trust};
 
 use crate::cursor::Cursor;
 use crate::error::Result;
-use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
-use crate::tasks::MAX_TASK_REPLY_BYTES;
+use crate::http::Exchange;
+use crate::operation::ExtraRequest;
 use crate::{HttpReply, HttpRequest, Participant, Step};
 
 /// The body of the latest request to `/witness`. Background HTTP stacks upload only files.
 const EVIDENCE_FILE: &str = "witness";
-
-/// A request that interrupts a transfer.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum ExtraRequest {
-    Epochs,
-    /// The task's catalogue entry.
-    Specs,
-    Schema(Digest),
-    Witness,
-    /// The outcome of the witnessed round, before a later one replaces it in the witness.
-    WitnessedOutcome(RoundNumber),
-    /// The open round, before the upload to `round` is resent from `offset`.
-    OpenRound {
-        round: RoundNumber,
-        offset: u64,
-    },
-    /// The open round, whose reply has the nonce of a confirmation.
-    RoundToConfirm,
-    Confirmation,
-    /// The reservation without which a check-in does not report this selection.
-    Reservation(onesum_client::Selection),
-    /// The outcome of a round with an attempt.
-    #[serde(alias = "refused_outcome")]
-    AttemptOutcome(RoundNumber),
-    /// The member list of such a round, with its certified digest and its size.
-    AttemptMembers(RoundNumber, Digest, usize),
-}
-
-impl ExtraRequest {
-    /// At least the size of an error's body.
-    pub(crate) fn get_size_limit(self) -> usize {
-        match self {
-            Self::AttemptMembers(.., size) => size.max(MAX_SMALL_REPLY_BYTES),
-            Self::Epochs => MAX_CHAIN_BYTES,
-            Self::Specs | Self::Schema(_) => MAX_TASK_REPLY_BYTES,
-            _ => MAX_SMALL_REPLY_BYTES,
-        }
-    }
-}
 
 impl Participant {
     /// Returns the trust at the latest epoch and spec that any process has verified.
@@ -188,7 +147,12 @@ impl Participant {
             ExtraRequest::Reservation(selection) => match reply.and_then(|(status, body)| {
                 onesum_client::Selection::parse_reservation_reply(status, &body)
             }) {
-                Ok(true) => return Ok(onesum_client::CheckIn::Selected(selection).into()),
+                Ok(true) => {
+                    // The request was built when the schedule arrived.
+                    let training_time = cursor.get_check_in_options().training_time;
+                    let aged = selection.subtract_age(cursor.measure_request_age(), training_time);
+                    return Ok(onesum_client::CheckIn::Selected(aged).into());
+                }
                 Ok(false) => {
                     cursor.refused_round = Some(selection.round);
                     Ok(())

@@ -134,6 +134,14 @@ impl From<ClientError> for OnesumError {
             ClientError::ForeignSchema | ClientError::UntrustedReceiptKey(_) => Self::InvalidConfig,
             ClientError::CredentialReplaced(_) => Self::AlreadyPrepared,
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
+            // Another aggregator may accept the credential, so this refusal is the last URL's.
+            _ if matches!(
+                error.code(),
+                Some(ErrorCode::InvalidCredential | ErrorCode::CredentialExpired)
+            ) =>
+            {
+                Self::InvalidCredential
+            }
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,
                 ErrorCode::StaleRoundKeys => Self::StaleRoundKeys,
@@ -144,9 +152,6 @@ impl From<ClientError> for OnesumError {
                 ErrorCode::WrongModel => Self::WrongModel,
                 ErrorCode::InvalidUpload => Self::InvalidUpload,
                 ErrorCode::Revoked => Self::Revoked,
-                ErrorCode::InvalidCredential | ErrorCode::CredentialExpired => {
-                    Self::InvalidCredential
-                }
                 ErrorCode::ResultExpired | ErrorCode::OutcomeLost => Self::ResultExpired,
                 _ => Self::InvalidReply,
             },

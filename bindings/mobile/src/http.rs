@@ -13,6 +13,9 @@ use crate::{OpenRound, Selection};
 /// Bounds every reply but a model, a sum and a member list.
 pub(crate) const MAX_SMALL_REPLY_BYTES: usize = 64 << 10;
 
+/// Bounds a catalogue, an entry and a schema.
+pub(crate) const MAX_TASK_REPLY_BYTES: usize = 1 << 20;
+
 /// What the app does next.
 #[derive(Clone, Debug, uniffi::Enum)]
 #[allow(missing_docs, reason = "the variants document their fields")]

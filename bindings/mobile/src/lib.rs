@@ -4,6 +4,8 @@
 //! for the platform's HTTP stack, whose reply goes to [`Participant::handle_reply`], or the end of
 //! a transfer. All state is in one directory and in the request's id, so the process may be killed
 //! at any time, and a reply may be handled by a later process than the one that sent the request.
+//!
+//! [`JobRun`] chains those transfers into a device's whole job.
 
 mod buffer;
 mod check;
@@ -15,8 +17,10 @@ mod enrolment;
 mod epochs;
 mod error;
 mod http;
+mod job;
 mod model;
 mod model_file;
+mod operation;
 mod participant;
 mod privacy;
 mod record;
@@ -32,6 +36,7 @@ pub use check::CheckReport;
 pub use check_in::Selection;
 pub use error::OnesumError;
 pub use http::{HttpReply, HttpRequest, ReplyBody, Step};
+pub use job::{FailureCause, JobConfig, JobEvent, JobRun, JobStep, Training};
 pub use model::{ModelHasher, hash_model};
 pub use model_file::{ModelFile, TensorInfo};
 pub use participant::{Participant, ParticipantConfig, TaskInfo};

@@ -6,18 +6,19 @@ use onesum_protocol::{ModelDigest, RoundNumber};
 use onesum_tensors::RawTensor;
 
 use crate::buffer::copy_to_output;
-use crate::cursor::{Cursor, Operation};
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::Exchange;
 use crate::model::parse_model;
+use crate::operation::Operation;
 use crate::{HttpReply, OnesumError, Participant, Selection, Step};
 
-const MODEL_KIND: &str = "model";
+pub(crate) const MODEL_KIND: &str = "model";
 
 /// A downloaded model. It holds the whole file in native memory.
 #[derive(Debug, uniffi::Object)]
 pub struct ModelFile {
-    file: onesum_client::ModelFile,
+    pub(crate) file: onesum_client::ModelFile,
     path: String,
 }
 
@@ -60,6 +61,11 @@ impl ModelFile {
             data_type: tensor.dtype,
         };
         Ok(self.parse_tensors()?.into_iter().map(describe).collect())
+    }
+
+    /// Returns the number of elements in one tensor.
+    pub fn count_elements(&self, name: &str) -> Result<u64, OnesumError> {
+        Ok(self.find_tensor(name)?.shape.iter().product::<usize>() as u64)
     }
 
     /// Fills `output` with the elements of one tensor, in C order.

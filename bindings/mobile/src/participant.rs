@@ -6,19 +6,22 @@ use std::fmt::Display;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_client::{
-    CheckInOptions, ClientError, DeviceFile, FileLock, RequestError, WitnessFile, check_urls,
-    find_spec, get_task_name, join_url, lock_file, read_versions_file,
+    ClientError, DeviceFile, FileLock, WitnessFile, check_urls, find_spec, get_task_name, join_url,
+    lock_file, read_versions_file,
 };
 use onesum_protocol::{Digest, RoundNumber, Trust};
 use onesum_tensors::Schema;
 use parking_lot::Mutex;
 use url::Url;
 
-use crate::cursor::{Cursor, Operation, RetryLimits};
+use crate::check_in::Progress;
+use crate::cursor::{Cursor, RetryLimits};
 use crate::error::Result;
 use crate::http::MAX_SMALL_REPLY_BYTES;
+use crate::operation::Operation;
 use crate::store::RoundStore;
 use crate::tasks::SPECS_FILE;
 use crate::{HttpReply, HttpRequest, OnesumError, Step};
@@ -86,6 +89,8 @@ pub struct Participant {
     pub(crate) witnesses: WitnessFile,
     pub(crate) store: RoundStore,
     pub(crate) limits: RetryLimits,
+    /// If set, each transfer starts at this aggregator.
+    pub(crate) first_url_index: Option<usize>,
     pub(crate) schema: Option<Arc<Schema>>,
     pub(crate) thread_count: NonZeroUsize,
     urls: Vec<Url>,
@@ -131,6 +136,7 @@ impl Participant {
                 cache_count: download_urls.len(),
                 max_failure_count: config.max_failure_count,
             },
+            first_url_index: None,
             witnesses: WitnessFile(directory.join(DEVICE_FILE)),
             enrolment_urls: parse_optional_urls(&config.enrolment_urls)?,
             device: Arc::default(),
@@ -176,13 +182,13 @@ impl Participant {
     /// Checks the reply to a request, stores what it established, and returns the next step.
     /// A reply may be handled late, or twice.
     pub fn handle_reply(&self, request_id: &str, reply: HttpReply) -> Result<Step, OnesumError> {
-        self.advance_transfer(request_id, Ok(reply))
+        self.complete_step(self.advance_transfer(request_id, Ok(reply))?)
     }
 
     /// Returns the next step after a request that ended without a complete reply. `reason` is the
     /// HTTP stack's description, for error messages.
     pub fn handle_failure(&self, request_id: &str, reason: String) -> Result<Step, OnesumError> {
-        self.advance_transfer(request_id, Err(RequestError::Connection(reason)))
+        self.complete_step(self.advance_transfer(request_id, Err(reason))?)
     }
 
     /// Returns the rounds that have files in the directory, in ascending order.
@@ -246,12 +252,19 @@ impl Participant {
 
     /// Starts a transfer at a random URL, which spreads a cohort evenly.
     pub(crate) fn create_cursor(&self, operation: Operation) -> Cursor {
-        Cursor::new(
-            get_task_id(&self.trust),
-            operation,
-            rand::random(),
-            self.limits,
-        )
+        self.create_cursor_at(operation, rand::random())
+    }
+
+    pub(crate) fn create_cursor_at(&self, operation: Operation, url_index: u32) -> Cursor {
+        let mut cursor = Cursor::new(get_task_id(&self.trust), operation, url_index, self.limits);
+        if let Some(index) = self.first_url_index {
+            (cursor.get_policy()).select_url(index % self.limits.url_count);
+        }
+        cursor
+    }
+
+    pub(crate) fn parse_request_id(&self, request_id: &str) -> Result<Cursor> {
+        Cursor::from_request_id(request_id, get_task_id(&self.trust), self.limits)
     }
 
     /// Builds a `GET` with a small reply.
@@ -266,7 +279,7 @@ impl Participant {
             headers: HashMap::new(),
             body_path: None,
             download_path: None,
-            idle_timeout: None,
+            idle_timeout: cursor.get_reply_timeout(),
             max_reply_bytes: MAX_SMALL_REPLY_BYTES as u64,
         }
     }
@@ -292,16 +305,17 @@ impl Participant {
         }
     }
 
-    fn advance_transfer(
+    /// `reply` is the reason of a failure, if no complete reply came.
+    pub(crate) fn advance_transfer(
         &self,
         request_id: &str,
-        reply: Result<HttpReply, RequestError>,
-    ) -> Result<Step> {
+        reply: Result<HttpReply, String>,
+    ) -> Result<Progress> {
         self.trust.build_base_path().map_err(reject_config)?;
-        let mut cursor =
-            Cursor::from_request_id(request_id, get_task_id(&self.trust), self.limits)?;
+        let mut cursor = self.parse_request_id(request_id)?;
+        let reply = reply.map_err(|reason| cursor.classify_failure(reason));
         if let Some(request) = cursor.extra_request.take() {
-            return self.advance_extra_request(cursor, request, reply);
+            return (self.advance_extra_request(cursor, request, reply)).map(Progress::Step);
         }
         // The transfer's first request cannot fail on the device, so it has not looked for them.
         if matches!(
@@ -310,23 +324,14 @@ impl Participant {
         ) && reply.as_ref().is_ok_and(|reply| reply.status == 200)
             && let Some(step) = self.plan_schema_request(&mut cursor)?
         {
-            return Ok(step);
+            return Ok(Progress::Step(step));
         }
-        match cursor.operation {
+        let step = match cursor.operation {
             Operation::FindTask => self.advance_task_search(cursor, reply),
             Operation::Enroll => self.advance_enrolment(cursor, reply),
             Operation::InstallCredential => self.resume_installation(cursor),
             Operation::FindRound => self.advance_round_search(cursor, reply),
-            Operation::CheckIn {
-                training_time,
-                uplink_bytes_per_second,
-            } => {
-                let options = CheckInOptions {
-                    training_time,
-                    uplink_bytes_per_second,
-                };
-                self.advance_check_in(cursor, &options, reply)
-            }
+            Operation::CheckIn { .. } => return self.advance_check_in(cursor, reply),
             Operation::Model { round, digest } => {
                 self.advance_model_download(cursor, round, digest, reply)
             }
@@ -335,6 +340,17 @@ impl Participant {
             }
             Operation::Download { round, file, scope } => {
                 self.advance_download(cursor, round, file, scope, reply)
+            }
+        };
+        step.map(Progress::Step)
+    }
+
+    fn complete_step(&self, progress: Progress) -> Result<Step> {
+        match progress {
+            Progress::Step(step) => Ok(step),
+            Progress::Schedule(reply) => {
+                let check_in = self.plan_check_in(&reply, Duration::MAX)?;
+                self.reserve_selection(reply.cursor, check_in)
             }
         }
     }

@@ -7,8 +7,8 @@ use onesum_protocol::{ModelDigest, RoundNumber, VerificationError};
 use onesum_tensors::Schema;
 
 use crate::buffer::copy_to_output;
-use crate::download::ResultFile;
 use crate::error::Result;
+use crate::operation::ResultFile;
 use crate::{OnesumError, Participant};
 
 /// Why a round has no sum.

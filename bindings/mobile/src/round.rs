@@ -7,10 +7,11 @@ use std::time::{Duration, SystemTime};
 use onesum_client::{ClientError, DeviceStore, ReplyTime, RequestError};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 
-use crate::cursor::{Cursor, Operation};
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
 use crate::model::parse_model;
+use crate::operation::Operation;
 use crate::{HttpReply, OnesumError, Participant, Step};
 
 /// A round that attested enclave replicas announced. Its times are unsigned, and allow for the reply's age.

@@ -11,8 +11,8 @@ use onesum_protocol::{Digest, RoundNumber};
 
 use crate::cursor::Cursor;
 use crate::download::LONG_POLL_WAIT;
-use crate::epochs::ExtraRequest;
 use crate::error::Result;
+use crate::operation::ExtraRequest;
 use crate::{HttpRequest, OnesumError, Participant, Step};
 
 /// What a failed request counts towards [`MAX_EVIDENCE_REQUEST_COUNT`], since it may have taken a timeout.

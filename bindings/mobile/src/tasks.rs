@@ -19,18 +19,15 @@ use onesum_protocol::catalogue::{
 use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, Task, Trust, check_task_name};
 use onesum_tensors::Schema;
 
-use crate::cursor::{Cursor, Operation};
-use crate::epochs::ExtraRequest;
+use crate::cursor::Cursor;
 use crate::error::Result;
-use crate::http::Exchange;
+use crate::http::{Exchange, MAX_TASK_REPLY_BYTES};
+use crate::operation::{ExtraRequest, Operation};
 use crate::participant::get_task_id;
 use crate::store::RoundStore;
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 pub(crate) const SPECS_FILE: &str = "specs";
-
-/// Bounds a catalogue, an entry and a schema.
-pub(crate) const MAX_TASK_REPLY_BYTES: usize = 1 << 20;
 
 #[uniffi::export]
 impl Participant {
@@ -246,6 +243,6 @@ fn build_schema_name(digest: Digest) -> String {
     format!("schema-{digest}")
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(name: &str) -> Result<()> {
     check_task_name(name).map_err(|error| OnesumError::InvalidArgument(error.to_string()))
 }

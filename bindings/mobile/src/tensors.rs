@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use onesum_client::{DeviceStore, WitnessStore};
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{ModelDigest, RoundNumber};
 use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor, Values, bf16, f16};
 use parking_lot::Mutex;
 
@@ -61,15 +61,7 @@ impl TensorSet {
         shape: Vec<u32>,
         elements: &[u8],
     ) -> Result<(), OnesumError> {
-        let owner = &format!("tensor {name:?}");
-        let values: Values<'static> = match data_type {
-            DataType::Float16 => copy_elements::<f16>(owner, elements)?.into(),
-            DataType::Float32 => copy_elements::<f32>(owner, elements)?.into(),
-            DataType::Float64 => copy_elements::<f64>(owner, elements)?.into(),
-            DataType::Int32 => copy_elements::<i32>(owner, elements)?.into(),
-            DataType::Int64 => copy_elements::<i64>(owner, elements)?.into(),
-            DataType::Bfloat16 => copy_elements::<bf16>(owner, elements)?.into(),
-        };
+        let values = copy_values(&name, data_type, elements)?;
         let shape: Vec<_> = shape.into_iter().map(|length| length as usize).collect();
         self.tensors.lock().push(Tensor::new(name, shape, values));
         Ok(())
@@ -155,26 +147,40 @@ impl Participant {
             None => (self.witnesses.load_witness(&task)?.outcome)
                 .map_or(RoundNumber::FIRST, |last| last.statement.round().next()),
         };
+        let (metrics, tensors) = (tensors.metrics.lock(), tensors.tensors.lock());
+        let update = self.encode_update(round, &tensors, &metrics, weight, parse_model(model)?);
+        update.map(Arc::new)
+    }
+}
+
+impl Participant {
+    /// Returns the schema of `round`, after checking that it belongs to the round's spec.
+    pub(crate) fn load_round_schema(&self, round: RoundNumber) -> Result<Arc<Schema>> {
+        let task = self.load_specs()?.task;
         // The rounds before a migration from version 1 name no schema.
         let spec = if task.versions().is_empty() {
             &task
         } else {
             task.for_round(round)
         };
-        let schema = self.load_schema(spec);
-        let (schema, file) = (require_schema(&schema)?, self.open_device()?);
+        let schema = require_schema(self.load_schema(spec))?;
         (schema.check_task(spec)).map_err(|error| OnesumError::InvalidConfig(error.to_string()))?;
-        let model = Model::Digest(parse_model(model)?);
-        match schema.encode_with_metrics(
-            &tensors.tensors.lock(),
-            &tensors.metrics.lock(),
-            weight,
-            file.device().signing_key(),
-            model,
-        ) {
-            Ok(update) => Ok(Arc::new(QuantizedUpdate(update))),
-            Err(error) => Err(OnesumError::InvalidUpdate(error.to_string())),
-        }
+        Ok(schema)
+    }
+
+    pub(crate) fn encode_update(
+        &self,
+        round: RoundNumber,
+        tensors: &[Tensor<'_>],
+        metrics: &BTreeMap<String, f64>,
+        weight: u32,
+        model: ModelDigest,
+    ) -> Result<QuantizedUpdate> {
+        let (schema, file) = (self.load_round_schema(round)?, self.open_device()?);
+        let key = file.device().signing_key();
+        (schema.encode_with_metrics(tensors, metrics, weight, key, Model::Digest(model)))
+            .map(QuantizedUpdate)
+            .map_err(|error| OnesumError::InvalidUpdate(error.to_string()))
     }
 }
 
@@ -187,7 +193,7 @@ impl RoundResult {
         &self,
         accept_unbounded_weight: bool,
     ) -> Result<Arc<WeightedMean>, OnesumError> {
-        let schema = require_schema(&self.schema)?.clone();
+        let schema = Arc::unwrap_or_clone(require_schema(self.schema.clone())?);
         let schema = schema.accept_unbounded_weight(accept_unbounded_weight);
         let model = parse_model(self.get_model_digest())?;
         match schema.decode_for_model(self.get_sum()?, Some(self.get_member_count()), model) {
@@ -197,10 +203,23 @@ impl RoundResult {
     }
 }
 
-fn require_schema(schema: &Option<Arc<Schema>>) -> Result<&Schema> {
-    let message =
-        "tensors need the round's schema; run findRound or checkIn first, or set schemaJson";
-    schema
-        .as_deref()
-        .ok_or_else(|| OnesumError::InvalidConfig(message.into()))
+pub(crate) fn copy_values(
+    name: &str,
+    data_type: DataType,
+    elements: &[u8],
+) -> Result<Values<'static>> {
+    let owner = &format!("tensor {name:?}");
+    Ok(match data_type {
+        DataType::Float16 => copy_elements::<f16>(owner, elements)?.into(),
+        DataType::Float32 => copy_elements::<f32>(owner, elements)?.into(),
+        DataType::Float64 => copy_elements::<f64>(owner, elements)?.into(),
+        DataType::Int32 => copy_elements::<i32>(owner, elements)?.into(),
+        DataType::Int64 => copy_elements::<i64>(owner, elements)?.into(),
+        DataType::Bfloat16 => copy_elements::<bf16>(owner, elements)?.into(),
+    })
+}
+
+fn require_schema(schema: Option<Arc<Schema>>) -> Result<Arc<Schema>> {
+    let message = "tensors need the round's schema; create the task with one, run findRound or checkIn first, or set schemaJson";
+    schema.ok_or_else(|| OnesumError::InvalidConfig(message.into()))
 }

@@ -15,12 +15,11 @@ use onesum_protocol::{Digest, Document, Hashable, ModelDigest, Receipt, RoundNum
 use zeroize::Zeroizing;
 
 use crate::buffer::copy_elements;
-use crate::cursor::{Cursor, Operation};
-use crate::epochs::ExtraRequest;
+use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
 use crate::model::parse_model;
-use crate::participant::get_task_id;
+use crate::operation::{ExtraRequest, Operation};
 use crate::record::{Record, Refusal, State};
 use crate::{HttpReply, HttpRequest, OnesumError, OpenRound, Participant, QuantizedUpdate, Step};
 
@@ -38,7 +37,7 @@ const MAX_UNPROBED_BODY_BYTES: usize = 1 << 20;
 /// Other lookups have the stack's own timeout, since slow storage can delay them.
 const PREFIX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-const MAX_RECORD_BYTES: usize = 4 << 10;
+pub(crate) const MAX_RECORD_BYTES: usize = 4 << 10;
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, uniffi::Enum)]
@@ -106,37 +105,9 @@ impl Participant {
 
     /// Returns every upload in the directory, in ascending order of round. Call it at each start.
     pub fn list_uploads(&self) -> Result<Vec<UploadInfo>, OnesumError> {
-        let mut uploads = Vec::new();
-        for round in self.store.list_rounds()? {
-            let Some(Record {
-                state, is_clipped, ..
-            }) = self.read_record(round)?
-            else {
-                continue;
-            };
-            let entry_digest = match &state {
-                State::Pending(ticket) => Some(ticket.entry.digest()),
-                State::Saved(receipt) => Some(receipt.statement.entry_digest),
-                State::Refused(..) => None,
-            };
-            let is_repeated = match entry_digest {
-                Some(digest) => self.open_device()?.load_history()?.is_repeated(digest),
-                None => false,
-            };
-            let status = match state {
-                State::Pending(_) => UploadStatus::Pending,
-                State::Saved(_) => UploadStatus::Saved,
-                State::Refused(Refusal::ResultExpired, _) => UploadStatus::Expired,
-                State::Refused(..) => UploadStatus::Refused,
-            };
-            uploads.push(UploadInfo {
-                round: round.0,
-                status,
-                is_clipped,
-                is_repeated,
-            });
-        }
-        Ok(uploads)
+        (self.store.list_rounds()?.into_iter())
+            .filter_map(|round| self.describe_upload(round).transpose())
+            .collect()
     }
 
     /// Continues an upload whose request was lost, also after its round has closed. For a finished
@@ -180,6 +151,36 @@ impl Participant {
             self.finish_upload(round, State::Refused(refusal, error.to_string()))?;
         }
         result
+    }
+
+    pub(crate) fn describe_upload(&self, round: RoundNumber) -> Result<Option<UploadInfo>> {
+        let Some(Record {
+            state, is_clipped, ..
+        }) = self.read_record(round)?
+        else {
+            return Ok(None);
+        };
+        let entry_digest = match &state {
+            State::Pending(ticket) => Some(ticket.entry.digest()),
+            State::Saved(receipt) => Some(receipt.statement.entry_digest),
+            State::Refused(..) => None,
+        };
+        let is_repeated = match entry_digest {
+            Some(digest) => self.open_device()?.load_history()?.is_repeated(digest),
+            None => false,
+        };
+        let status = match state {
+            State::Pending(_) => UploadStatus::Pending,
+            State::Saved(_) => UploadStatus::Saved,
+            State::Refused(Refusal::ResultExpired, _) => UploadStatus::Expired,
+            State::Refused(..) => UploadStatus::Refused,
+        };
+        Ok(Some(UploadInfo {
+            round: round.0,
+            status,
+            is_clipped,
+            is_repeated,
+        }))
     }
 
     /// Looks up a pending upload at the cursor's URL.
@@ -365,9 +366,8 @@ impl Participant {
                 cursor.record_failure(error, retry_after)?;
             }
             Err(ClientError::Reply(error)) => {
-                let duration = cursor.start_time.and_then(|time| time.elapsed().ok());
                 cursor.is_at_prefix_holder &=
-                    !(was_lookup && duration >= Some(PREFIX_LOOKUP_TIMEOUT));
+                    !(was_lookup && cursor.measure_request_age() >= PREFIX_LOOKUP_TIMEOUT);
                 cursor.record_error(error, retry_after)?;
             }
             Err(error) => return Err(error.into()),
@@ -383,7 +383,7 @@ impl Participant {
             is_lookup: true,
         };
         let url_index = u16::from_le_bytes([first, second]).into();
-        Cursor::new(get_task_id(&self.trust), operation, url_index, self.limits)
+        self.create_cursor_at(operation, url_index)
     }
 
     fn request_lookup(&self, cursor: Cursor, ticket: &UploadTicket) -> Step {

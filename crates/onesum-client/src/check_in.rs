@@ -1,7 +1,6 @@
 //! A training device's requests: the check-in, the model, and the wait for its upload time.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use onesum_protocol::api::{
     CHECK_IN_MAX_AGE, CHECK_IN_PATH, build_model_file_path, build_reservation_path,
@@ -15,14 +14,8 @@ use tokio::time::{Instant, sleep};
 use crate::network::Reply;
 use crate::{
     Aggregators, CheckIn, CheckInOptions, Client, ClientError, DeviceStore, MAX_SETTLEMENT_TIME,
-    Progress, Schedule, Selection,
+    Progress, Schedule, Selection, UploadWait,
 };
-
-/// Bounds one sleep before an upload, since the round can move meanwhile.
-const MAX_UPLOAD_SLEEP: Duration = Duration::from_secs(60);
-
-/// Bounds the request rate while a round is overdue to open.
-const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Tells the device its next round, or when to check in again. The first request is the same for every
@@ -117,15 +110,10 @@ impl Client {
                 }
                 result => result?,
             };
-            let is_open = schedule.open_round() >= round;
-            let remaining = schedule.compute_upload_delay(selection);
-            let delay = match is_open {
-                true => remaining.min(MAX_UPLOAD_SLEEP),
-                false => remaining.clamp(MIN_UPLOAD_SLEEP, MAX_UPLOAD_SLEEP),
-            };
+            let UploadWait { delay, is_last } = schedule.plan_upload_wait(selection);
             (self.aggregators).report_progress(Progress::WaitingToStart { round, delay });
             sleep(delay).await;
-            if is_open && delay == remaining {
+            if is_last {
                 return Ok(());
             }
         }

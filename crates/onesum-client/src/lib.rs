@@ -76,7 +76,7 @@ pub use retry::{
     UnconfirmedReply, add_jitter, draw_outage_pause,
 };
 pub use sample::{CheckReport, RowCheck, SAMPLED_ROW_COUNT, SampleKey};
-pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
+pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection, UploadWait};
 pub use specs::{
     MAX_CATALOGUE_BYTES, find_pinned_schema, find_spec, get_task_name, select_task,
     verify_entry_reply, verify_schema_reply,

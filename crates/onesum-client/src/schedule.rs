@@ -30,6 +30,12 @@ const MAX_POLL_DELAY: Duration = Duration::from_secs(60);
 /// Bounds the time to the next check-in, since the times of a reply are one server's claim.
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(6 * 3_600);
 
+/// Bounds one sleep before an upload, since the round can move meanwhile.
+const MAX_UPLOAD_SLEEP: Duration = Duration::from_secs(60);
+
+/// Bounds the request rate while a round is overdue to open.
+const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
+
 /// What a device needs from a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CheckInOptions {
@@ -115,6 +121,15 @@ impl From<&Selection> for UploadWindow {
             length_ms: selection.upload_window.as_millis() as u64,
         }
     }
+}
+
+/// One sleep before an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UploadWait {
+    /// The length of the sleep.
+    pub delay: Duration,
+    /// Whether the upload starts after it. Otherwise fetch the schedule again.
+    pub is_last: bool,
 }
 
 /// The coming rounds, as every device is told.
@@ -244,6 +259,17 @@ impl Schedule {
         store: &dyn DeviceStore,
         options: &CheckInOptions,
     ) -> Result<CheckIn, ClientError> {
+        self.plan_participation_within(store, options, Duration::MAX)
+    }
+
+    /// Like [`Self::plan_participation`], for a process that can wait at most `max_upload_in` for its upload. If the
+    /// device's round opens later, the device returns shortly before it must start training.
+    pub fn plan_participation_within(
+        &self,
+        store: &dyn DeviceStore,
+        options: &CheckInOptions,
+        max_upload_in: Duration,
+    ) -> Result<CheckIn, ClientError> {
         let (reserve, training_time) = (self.compute_reserve(options)?, options.training_time);
         let history = store.load_history()?;
         for scheduled in &self.rounds {
@@ -268,15 +294,13 @@ impl Schedule {
             {
                 continue;
             }
-            let announced_model = match self.models.get(&round) {
-                Some(&model) => model,
-                None if self.has_models => {
-                    let delay = self.draw_model_wait(scheduled, training_time);
-                    return Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)));
-                }
-                None => ModelDigest::NONE,
+            let model = (self.models.get(&round).copied())
+                .or((!self.has_models).then_some(ModelDigest::NONE));
+            let Some(announced_model) = model.filter(|_| earliest < max_upload_in) else {
+                let delay = self.draw_model_wait(scheduled, training_time);
+                return Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)));
             };
-            let upload_in = rand::random_range(earliest..=latest);
+            let upload_in = rand::random_range(earliest..=latest.min(max_upload_in));
             return Ok(CheckIn::Selected(Selection {
                 round,
                 announced_model,
@@ -301,6 +325,28 @@ impl Schedule {
             (None, Some(last)) if last.round < selection.round => last.deadline_in,
             _ => Duration::ZERO,
         }
+    }
+
+    /// Returns the next sleep of a device that waits for the upload time of `selection`.
+    pub fn plan_upload_wait(&self, selection: &Selection) -> UploadWait {
+        let is_open = self.open_round() >= selection.round;
+        let remaining = self.compute_upload_delay(selection);
+        let delay = match is_open {
+            true => remaining.min(MAX_UPLOAD_SLEEP),
+            false => remaining.clamp(MIN_UPLOAD_SLEEP, MAX_UPLOAD_SLEEP),
+        };
+        UploadWait {
+            delay,
+            is_last: is_open && delay == remaining,
+        }
+    }
+
+    /// Draws the time after which the outcome of `round` is likely to exist. A cohort spreads its downloads.
+    pub fn draw_outcome_wait(&self, round: RoundNumber) -> Duration {
+        let deadline_in = self.find_round(round).map(|round| round.deadline_in);
+        let shortest = *self.get_poll_delays().end();
+        let spread = rand::random_range(shortest..=shortest + self.round_duration / 4);
+        (deadline_in.unwrap_or_default() + spread).min(MAX_RETURN_DELAY)
     }
 
     fn get_elapsed(&self, round: RoundNumber) -> Duration {

@@ -72,4 +72,9 @@ impl Schema {
         };
         Guarantee::with_dishonest_share(honest_zcdp, dishonest_share)
     }
+
+    /// Returns the zCDP of one round in which `member_count` members add their noise, if the schema has any.
+    pub fn compute_round_zcdp(&self, member_count: u32) -> Option<f64> {
+        Some(self.get_noise_plan()?.compute_zcdp_alone() / f64::from(member_count))
+    }
 }

@@ -24,13 +24,6 @@ fun interface HttpStack {
     fun send(request: HttpRequest): HttpReply
 }
 
-/** Finds the latest task with [name], and returns this device in it. Close the result after use. */
-@Throws(OnesumException::class, InterruptedException::class)
-fun Participant.awaitTask(stack: HttpStack, name: String): Participant {
-    runTransfer(stack, findTask(name))
-    return openTask(name)
-}
-
 /** Blocks until a round is open. Close the result after use. */
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.awaitRound(stack: HttpStack): OpenRound = (runTransfer(stack, findRound()) as Step.RoundFound).round
@@ -72,13 +65,6 @@ fun Participant.awaitModel(stack: HttpStack, selection: Selection): ModelFile {
 fun Participant.awaitResult(stack: HttpStack, round: ULong, fullAudit: Boolean = false): RoundResult {
     runTransfer(stack, downloadResult(round, fullAudit))
     return verifyResult(round)
-}
-
-/** Blocks until the round has an outcome, then runs the routine check on a sample of its sum. */
-@Throws(OnesumException::class, InterruptedException::class)
-fun Participant.awaitCheck(stack: HttpStack, round: ULong): CheckReport {
-    runTransfer(stack, downloadSample(round))
-    return checkRound(round)
 }
 
 /**

@@ -19,7 +19,6 @@ import onesum.Participant
 import onesum.RoundResult
 import onesum.Step
 import onesum.UrlConnectionStack
-import onesum.awaitCheck
 import onesum.awaitModel
 import onesum.awaitResult
 import onesum.awaitRound
@@ -61,7 +60,8 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
         val savedRound = participant.listUploads().single().round
         val isAuditor = directory.resolve("audit").exists()
         if (isAuditor) {
-            val report = participant.awaitCheck(stack, savedRound)
+            participant.runTransfer(stack, participant.downloadSample(savedRound))
+            val report = participant.checkRound(savedRound)
             println("checked members=${report.memberCount} rows=${report.checkedRows.size} included=${report.isReceiptIncluded}")
         }
         participant.awaitResult(stack, savedRound, fullAudit = isAuditor).use(::saveResult)

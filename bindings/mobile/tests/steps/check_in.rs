@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use onesum_mobile::{HttpReply, Selection, Step};
+use onesum_mobile::{HttpReply, HttpRequest, Selection, Step};
 use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
 use onesum_protocol::{Digest, Document, ModelDigest, Reservation};
 
@@ -128,12 +128,8 @@ fn silent_cache_is_left_after_one_timeout() {
         (now + Duration::from_secs(3_600), true),
         (now - Duration::from_secs(30), false),
     ] {
-        let (mut request, mut cursor) = (
-            first.clone(),
-            first.id.parse::<serde_json::Value>().unwrap(),
-        );
-        cursor["start_time"] = serde_json::to_value(start_time).unwrap();
-        request.id = cursor.to_string();
+        let mut request = first.clone();
+        set_start_time(&mut request, start_time);
         assert_eq!(
             expect_request(app.fail(&request))
                 .url
@@ -163,7 +159,7 @@ fn age_of_a_reply_is_subtracted_and_a_stale_check_in_goes_to_an_aggregator() {
         )
     };
     let selection = grant_reservation(&app, check_in("2").unwrap());
-    assert_eq!(selection.deadline_in, Duration::from_secs(598));
+    assert!(selection.deadline_in <= Duration::from_secs(598));
     for age in ["3", "99999999999999999999999"] {
         assert!(!expect_request(check_in(age)).url.starts_with(CACHE_URL));
     }
@@ -174,4 +170,34 @@ fn age_of_a_reply_is_subtracted_and_a_stale_check_in_goes_to_an_aggregator() {
         "100",
     );
     assert!(matches!(step, Ok(Step::RoundFound { round }) if round.get_remaining_time().is_zero()));
+}
+
+#[test]
+fn latency_of_the_reservation_is_subtracted() {
+    let app = App::create();
+    let schedule = build_schedule(&app, Some(ModelDigest::hash_model(FILE)));
+    let request = expect_request(app.launch().check_in(Duration::ZERO, 1_250_000));
+    let mut request = expect_request(app.reply(&request, build_reply(200, schedule)));
+    set_start_time(&mut request, SystemTime::now() - Duration::from_secs(20));
+    let selection = grant_reservation(&app, Step::Send { request });
+    assert!((400..=580).contains(&selection.deadline_in.as_secs()));
+}
+
+#[test]
+fn reply_timeout_of_a_silent_aggregator_doubles() {
+    let mut app = App::create();
+    app.config.urls.truncate(1);
+    let mut request = expect_request(app.launch().check_in(Duration::ZERO, 1));
+    for seconds in [3, 6, 12, 24, 24] {
+        let timeout = Duration::from_secs(seconds);
+        assert_eq!(request.idle_timeout, Some(timeout));
+        set_start_time(&mut request, SystemTime::now() - timeout);
+        request = expect_request(app.fail(&request));
+    }
+}
+
+fn set_start_time(request: &mut HttpRequest, start_time: SystemTime) {
+    let mut cursor = request.id.parse::<serde_json::Value>().unwrap();
+    cursor["start_time"] = serde_json::to_value(start_time).unwrap();
+    request.id = cursor.to_string();
 }

@@ -6,6 +6,8 @@ mod check_in;
 mod confirmation;
 mod download;
 mod epochs;
+mod job;
+mod job_service;
 mod model;
 mod privacy;
 mod setup;

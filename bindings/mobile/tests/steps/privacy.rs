@@ -16,7 +16,7 @@ use crate::support::{
 };
 use crate::{App, ELEMENT_COUNT, assert_error, build_problem};
 
-fn create_noisy_app() -> App {
+pub fn create_noisy_app() -> App {
     let parameters = SchemaParameters {
         clip_norm: Some(1.0),
         noise_multiplier: 5.0,

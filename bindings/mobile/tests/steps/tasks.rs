@@ -19,7 +19,7 @@ use crate::support::{
 };
 use crate::{App, assert_error, build_problem, generate_update};
 
-fn apply_schema(spec: &mut TaskSpec, schema: &Schema) {
+pub fn apply_schema(spec: &mut TaskSpec, schema: &Schema) {
     let shaped =
         TaskSpec::from_parameters(&spec.name, create_fixture(schema).trust.task.parameters());
     *spec = TaskSpec {
@@ -28,7 +28,7 @@ fn apply_schema(spec: &mut TaskSpec, schema: &Schema) {
     };
 }
 
-fn describe_task(fixture: &Fixture, state: TaskPhase) -> TaskEntry {
+pub fn describe_task(fixture: &Fixture, state: TaskPhase) -> TaskEntry {
     let task = &fixture.trust.task;
     TaskEntry {
         name: onesum_client::get_task_name(task).into(),
@@ -41,7 +41,11 @@ fn describe_task(fixture: &Fixture, state: TaskPhase) -> TaskEntry {
 }
 
 impl App {
-    fn create_task(&self, created_task_count: u64, edit: impl FnOnce(&mut TaskSpec)) -> Fixture {
+    pub fn create_task(
+        &self,
+        created_task_count: u64,
+        edit: impl FnOnce(&mut TaskSpec),
+    ) -> Fixture {
         (self.fixture).for_versions(&[self.fixture.define_task(created_task_count, "de", edit)])
     }
 

@@ -82,6 +82,22 @@ impl PrivacyBudget {
     ) -> Result<(), BudgetError> {
         attempt.zcdp.ok_or(BudgetError::NoNoise)?;
         let total = (self.compose_attempts(list_charged_attempts(history).chain([attempt]))?).zcdp;
+        self.check_total(history, total)
+    }
+
+    /// Like [`Self::admit_attempt`], for a round without an attempt that costs `round_zcdp`.
+    pub(super) fn admit_round(
+        &self,
+        history: &History,
+        round_zcdp: Option<f64>,
+    ) -> Result<(), BudgetError> {
+        let round_zcdp = round_zcdp.ok_or(BudgetError::NoNoise)?;
+        let added = Guarantee::with_dishonest_share(round_zcdp, self.dishonest_share)?;
+        let spent = self.compose_attempts(list_charged_attempts(history))?;
+        self.check_total(history, spent.zcdp + added.zcdp)
+    }
+
+    fn check_total(&self, history: &History, total: f64) -> Result<(), BudgetError> {
         if total > self.max_zcdp * (1.0 + ROUNDING_TOLERANCE) {
             return Err(BudgetError::Exceeded {
                 spent: self.compose_attempts(list_charged_attempts(history))?.zcdp,

@@ -13,7 +13,7 @@ use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
     Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
 };
-use onesum_tensors::Guarantee;
+use onesum_tensors::{Guarantee, Schema};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -21,8 +21,8 @@ use zeroize::Zeroizing;
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
 use super::{
-    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, Settlement, TaskView,
-    TrainingToken, WitnessStore, WitnessUpdate, Witnesses,
+    Attempt, DeviceError, DeviceStore, History, PrivacyBudget, Settlement, TaskView, TrainingToken,
+    WitnessStore, WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, FileLock, lock_file};
@@ -174,6 +174,17 @@ impl DeviceFile {
             file.save_contents()?;
         }
         Ok(())
+    }
+
+    /// Fails if the privacy budget would now refuse an update of `schema` in a new round of `spec`. Ask before
+    /// reserving an upload time and training.
+    pub fn check_privacy_budget(&self, spec: &Task, schema: &Schema) -> Result<(), ClientError> {
+        let round_zcdp = schema.compute_round_zcdp(spec.parameters().min_member_count);
+        let contents = self.lock_contents()?.contents;
+        if let Some(budget) = contents.privacy_budget {
+            budget.admit_round(&contents.history, round_zcdp)?;
+        }
+        Ok(contents.generation.check_spending(round_zcdp)?)
     }
 
     /// Lets a file that was copied or restored spend its budget again, although it may lack rounds. Call
@@ -466,10 +477,7 @@ impl<'a> LockedFile<'a> {
         if let Some(budget) = privacy_budget {
             budget.admit_attempt(history, &attempt)?;
         }
-        // A copy without a budget may be from before the original got one.
-        if attempt.zcdp.is_some() && generation.is_spending_unknown() {
-            return Err(BudgetError::Restored.into());
-        }
+        generation.check_spending(attempt.zcdp)?;
         history.push(attempt)?;
         Ok(self.save_contents()?)
     }

@@ -12,7 +12,7 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
 
-use super::Attempt;
+use super::{Attempt, BudgetError};
 use crate::ClientError;
 
 /// Opaque text from [`DeviceFile::begin_training`](super::DeviceFile::begin_training), to be kept
@@ -44,6 +44,14 @@ impl Generation {
     /// Whether rounds that the history lacks may have spent the privacy budget.
     pub(super) fn is_spending_unknown(&self) -> bool {
         self.started_at.is_some() && !self.is_budget_renewed
+    }
+
+    /// Refuses any round with noise then, since a copy without a budget may be from before the original got one.
+    pub(super) fn check_spending(&self, round_zcdp: Option<f64>) -> Result<(), BudgetError> {
+        match round_zcdp.is_some() && self.is_spending_unknown() {
+            true => Err(BudgetError::Restored),
+            false => Ok(()),
+        }
     }
 
     /// Invalidates every token issued so far.

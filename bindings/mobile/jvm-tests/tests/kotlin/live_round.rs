@@ -184,9 +184,18 @@ fn killed_phones_join_a_published_round() {
             killed.log
         );
     }
-    assert_eq!(
-        unaware.list_requests("PUT", "/updates/").len(),
-        1,
+    // The app was killed with its receipt in hand. Before that, an aggregator may have been overloaded.
+    let (_, after_kill) = unaware.log.split_at(
+        unaware
+            .log
+            .iter()
+            .position(|line| line == "waiting")
+            .unwrap(),
+    );
+    assert!(
+        !after_kill
+            .iter()
+            .any(|line| line.starts_with("request PUT")),
         "{:#?}",
         unaware.log
     );

@@ -1,7 +1,8 @@
 //! Runs the Kotlin binding on a JVM, and the Swift binding. `make test-mobile` builds them and runs these tests.
 
+mod job;
+mod job_phone;
 mod live_round;
-mod named_task;
 mod phone;
 #[path = "../../../tests/support/mod.rs"]
 mod support;

@@ -1,4 +1,4 @@
-//! Swift phones run the documented sample in a round of a real cluster, although one of their URLs is silent.
+//! Swift phones run the sample of release 0.4.0 in a round of a real cluster, although one of their URLs is silent.
 
 use std::net::TcpListener;
 use std::process::Command;
@@ -52,6 +52,7 @@ fn swift_phones_join_a_published_round() {
         let session = ["foreground", "background"][weight as usize % 2];
         let mut process = Jvm::spawn_command(
             Command::new(build_target_path("mobile/swift-phone"))
+                .arg("StepPhone")
                 .arg(&phone.directory)
                 .args([&weight.to_string(), session]),
         );
@@ -89,6 +90,7 @@ fn swift_phones_join_a_published_round() {
     (runtime.block_on(client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal))).unwrap();
     let process = Jvm::spawn_command(
         Command::new(build_target_path("mobile/swift-phone"))
+            .arg("StepPhone")
             .arg(&phone.directory)
             .args([&phone.weight.to_string(), "foreground"]),
     );
@@ -121,7 +123,12 @@ fn swift_phones_join_a_published_round() {
 
     let mut auditor = install_phone(&cluster, &schema, "url-session", MEMBER_PHONE_COUNT + 1);
     let mut command = Command::new(build_target_path("mobile/swift-phone"));
-    let mut process = Jvm::spawn_command(command.arg(&auditor.directory).args(["1", "check"]));
+    let mut process = Jvm::spawn_command(
+        command
+            .arg("StepPhone")
+            .arg(&auditor.directory)
+            .args(["1", "check"]),
+    );
     assert!(
         auditor
             .read_line(&mut process)

@@ -15,8 +15,12 @@ final class ForegroundRequest {
     private var receivedByteCount: UInt64 = 0
     private var writeError: Error?
 
-    init(request: HttpRequest, task: URLSessionTask, startDate: Date) {
-        (self.request, self.task, self.startDate) = (request, task, startDate)
+    /// The caller resumes `task`.
+    init(_ request: HttpRequest, in session: URLSession, startDate: Date = Date()) {
+        let urlRequest = buildUrlRequest(request, for: session)
+        task = request.bodyPath.map { session.uploadTask(with: urlRequest, fromFile: URL(fileURLWithPath: $0)) }
+            ?? session.dataTask(with: urlRequest)
+        (self.request, self.startDate) = (request, startDate)
     }
 
     func appendToReply(_ data: Data) {

@@ -1,9 +1,10 @@
-// The rest of an app around the sample of docs/mobile.md, which scripts/build-swift-test extracts.
+// The rest of an app around Sample.swift.
 //
-// Usage: phone DIRECTORY WEIGHT foreground|background|check|task. It prints its verified result, and writes the mean.
-// With `check` it only runs the routine check of round 1, in the background session. With `task` it runs TaskPhone.swift.
+// Usage: StepPhone DIRECTORY WEIGHT foreground|background|check. It prints its verified result, and writes the mean.
+// With `check` it only runs the routine check of round 1, in the background session.
 import Foundation
 import FoundationNetworking
+import Onesum
 
 let directory = URL(fileURLWithPath: CommandLine.arguments[1])
 let exampleCount = UInt32(CommandLine.arguments[2])!
@@ -11,7 +12,6 @@ let exampleCount = UInt32(CommandLine.arguments[2])!
 @main
 enum Phone {
     static func main() throws {
-        if CommandLine.arguments[3] == "task" { return try runTaskPhone() }
         let config = ParticipantConfig(
             directory: directory.appendingPathComponent("state").path,
             trustToml: try readText("trust.toml"),
@@ -37,7 +37,7 @@ enum Phone {
             }
             transfers.startInBackground(try participant.downloadSample(round: 1))
         } else if CommandLine.arguments[3] == "background" {
-            launchBackgroundTransfers(participant: participant).startInBackground(participant.findRound())
+            launchTransfers(participant: participant).startInBackground(participant.findRound())
         } else {
             launchTransfers(participant: participant).start(participant.findRound())
         }
@@ -56,6 +56,16 @@ extension BackgroundTransfers {
 /// The test has a silent URL.
 @Sendable func configureSession(_ configuration: URLSessionConfiguration) {
     configuration.timeoutIntervalForRequest = 4
+    let isBackgroundSession = configuration.timeoutIntervalForResource == 180
+    if CommandLine.arguments[3] == "background" && !isBackgroundSession { configuration.protocolClasses = [SuspendedSession.self] }
+}
+
+/// Stands in for the ordinary session of an app whose running time has ended.
+final class SuspendedSession: URLProtocol {
+    override class func canInit(with request: URLRequest) -> Bool { true }
+    override class func canonicalRequest(for request: URLRequest) -> URLRequest { request }
+    override func startLoading() { report(URLError(.cancelled)) }
+    override func stopLoading() {}
 }
 
 func loadTrainedTensors() throws -> TensorSet {

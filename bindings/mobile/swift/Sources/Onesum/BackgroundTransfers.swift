@@ -2,9 +2,6 @@ import Foundation
 #if canImport(FoundationNetworking)
 import FoundationNetworking
 #endif
-#if canImport(Security)
-import Security
-#endif
 
 /// Runs a `Participant`'s transfers. Create one at every launch, with the same identifier.
 ///
@@ -24,6 +21,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     private var foregroundRequests: [Int: ForegroundRequest] = [:]
     private var replyBytes: [Int: Data] = [:]
     private var replyFiles: [Int: URL] = [:]
+    private var isInBackground = false
     private var eventsHandler: (@Sendable () -> Void)?
 
     /// The same as `HttpRequest.maxReplyBytes` of an upload, which a later launch no longer has.
@@ -50,8 +48,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         // A background session retries a silent host by itself until this timeout, by default for seven days.
         background.timeoutIntervalForResource = 180
         for configuration in [foreground, background] {
-            // The time without progress. It exceeds the 10 s for which an aggregator holds a request for an outcome.
-            configuration.timeoutIntervalForRequest = 30
+            configuration.timeoutIntervalForRequest = defaultIdleTimeout
             configure(configuration)
         }
         foregroundSession = URLSession(configuration: foreground, delegate: self, delegateQueue: queue)
@@ -60,12 +57,14 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
 
     /// Starts a transfer from a step that the participant returned.
     public func start(_ step: Step, after extraDelay: TimeInterval = 0) {
-        queue.addOperation { self.advance(in: self.foregroundSession, after: extraDelay) { [step] } }
+        queue.addOperation { self.advance(after: extraDelay) { [step] } }
     }
 
-    /// Continues the running transfers in the background session. Call it when the app's running time ends.
+    /// Continues the running transfers in the background session, and starts every later one there. Call it when the
+    /// app's running time ends.
     public func moveToBackground(completionHandler: @escaping @Sendable () -> Void = {}) {
         queue.addOperation {
+            self.isInBackground = true
             let requests = self.foregroundRequests.values
             self.foregroundRequests = [:]
             for running in requests {
@@ -74,6 +73,11 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
             }
             completionHandler()
         }
+    }
+
+    /// Sends later requests in the ordinary session again. Call it when the app gets running time.
+    public func moveToForeground() {
+        queue.addOperation { self.isInBackground = false }
     }
 
     /// Resumes each pending upload that has no running request. Call it at launch: a forced quit cancels all tasks.
@@ -85,7 +89,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
             let backgroundUrls = tasks.compactMap { $0.originalRequest?.url?.absoluteString }
             self.queue.addOperation {
                 let urls = backgroundUrls + self.foregroundRequests.values.map(\.request.url)
-                self.advance(in: self.foregroundSession) {
+                self.advance {
                     try self.participant.listUploads()
                         .filter { upload in
                             let path = "/rounds/\(upload.round)/" + (upload.status == .pending ? "updates/" : "")
@@ -98,8 +102,10 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         }
     }
 
-    /// Call it from `application(_:handleEventsForBackgroundURLSession:completionHandler:)`.
+    /// Call it from `application(_:handleEventsForBackgroundURLSession:completionHandler:)`. The app is suspended
+    /// after `handler`, so this also calls `moveToBackground`.
     public func setEventsHandler(_ handler: @escaping @Sendable () -> Void) {
+        moveToBackground()
         queue.addOperation { self.eventsHandler = handler }
     }
 
@@ -125,7 +131,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         if session === foregroundSession {
             // A request that has moved to the background has no entry.
             guard let running = foregroundRequests.removeValue(forKey: task.taskIdentifier) else { return }
-            return finishRequest(running.request.id, in: session, response: task.response, body: running.finishReply(after: error))
+            return finishRequest(running.request.id, response: task.response, body: running.finishReply(after: error))
         }
         let bytes = replyBytes.removeValue(forKey: task.taskIdentifier) ?? Data()
         let file = replyFiles.removeValue(forKey: task.taskIdentifier)
@@ -136,7 +142,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         // An upload's reply is lost if the app was terminated between its body and this call.
         let hasBody = file != nil || !bytes.isEmpty || (task.response as? HTTPURLResponse)?.statusCode == 204
         let failure = error ?? (hasBody ? nil : URLError(.zeroByteResource))
-        finishRequest(requestId, in: session, response: task.response, body: failure.map { .failure($0) } ?? .success(body))
+        finishRequest(requestId, response: task.response, body: failure.map { .failure($0) } ?? .success(body))
     }
 
     /// Refuses every redirect. A background session follows them without asking.
@@ -151,26 +157,13 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     }
 
     #if canImport(Security)
-    /// Trusts only the task's private authority if it has one, and otherwise the platform's roots.
     public func urlSession(
         _ session: URLSession,
         didReceive challenge: URLAuthenticationChallenge,
         completionHandler: @escaping @Sendable (URLSession.AuthChallengeDisposition, URLCredential?) -> Void
     ) {
-        guard let pem = participant.getTask().tlsAuthority, let trust = challenge.protectionSpace.serverTrust else {
-            return completionHandler(.performDefaultHandling, nil)
-        }
-        let base64 = pem.split(whereSeparator: \.isNewline).filter { !$0.hasPrefix("-----") }.joined()
-        let isDownloadHost = participant.getTask().downloadHosts.contains(challenge.protectionSpace.host)
-        guard let der = Data(base64Encoded: base64),
-            let authority = SecCertificateCreateWithData(nil, der as CFData),
-            SecTrustSetAnchorCertificates(trust, [authority] as CFArray) == errSecSuccess,
-            SecTrustSetAnchorCertificatesOnly(trust, !isDownloadHost) == errSecSuccess,
-            SecTrustEvaluateWithError(trust, nil)
-        else {
-            return completionHandler(.cancelAuthenticationChallenge, nil)
-        }
-        completionHandler(.useCredential, URLCredential(trust: trust))
+        let (disposition, credential) = answerChallenge(challenge, for: participant.getTask())
+        completionHandler(disposition, credential)
     }
 
     public func urlSessionDidFinishEvents(forBackgroundURLSession session: URLSession) {
@@ -179,23 +172,18 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     }
     #endif
 
-    private func finishRequest(_ requestId: String, in session: URLSession, response: URLResponse?, body: Result<ReplyBody, Error>) {
-        advance(in: session) {
-            switch (body, response as? HTTPURLResponse) {
-            case (.success(let body), let response?):
-                let retryAfter = response.value(forHTTPHeaderField: "Retry-After")
-                let age = response.value(forHTTPHeaderField: "Age")
-                let reply = HttpReply(status: UInt16(clamping: response.statusCode), retryAfter: retryAfter, body: body, age: age)
+    private func finishRequest(_ requestId: String, response: URLResponse?, body: Result<ReplyBody, Error>) {
+        advance {
+            switch buildReply(response, body: body) {
+            case .success(let reply):
                 return [try participant.handleReply(requestId: requestId, reply: reply)]
-            case (.success, nil):
-                return [try participant.handleFailure(requestId: requestId, reason: "the reply is not HTTP")]
-            case (.failure(let error), _):
+            case .failure(let error):
                 return [try participant.handleFailure(requestId: requestId, reason: error.localizedDescription)]
             }
         }
     }
 
-    private func advance(in session: URLSession, after extraDelay: TimeInterval = 0, _ computeSteps: () throws -> [Step]) {
+    private func advance(after extraDelay: TimeInterval = 0, _ computeSteps: () throws -> [Step]) {
         do {
             for step in try computeSteps() {
                 guard case .send(let request) = step else {
@@ -203,10 +191,10 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
                     continue
                 }
                 let startDate = Date(timeIntervalSinceNow: request.delay + extraDelay)
-                if session === foregroundSession {
-                    sendInForeground(request, at: startDate)
-                } else {
+                if isInBackground {
                     sendInBackground(request, at: startDate)
+                } else {
+                    sendInForeground(request, at: startDate)
                 }
             }
         } catch {
@@ -215,16 +203,15 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     }
 
     private func sendInForeground(_ request: HttpRequest, at startDate: Date) {
-        let urlRequest = buildUrlRequest(request, for: foregroundSession)
-        let task: URLSessionTask =
-            request.bodyPath.map { foregroundSession.uploadTask(with: urlRequest, fromFile: URL(fileURLWithPath: $0)) }
-            ?? foregroundSession.dataTask(with: urlRequest)
-        foregroundRequests[task.taskIdentifier] = ForegroundRequest(request: request, task: task, startDate: startDate)
-        resumeTask(task, at: startDate)
+        let running = ForegroundRequest(request, in: foregroundSession, startDate: startDate)
+        foregroundRequests[running.task.taskIdentifier] = running
+        resumeTask(running.task, at: startDate)
     }
 
     private func sendInBackground(_ request: HttpRequest, at startDate: Date) {
-        let urlRequest = buildUrlRequest(request, for: backgroundSession)
+        var urlRequest = buildUrlRequest(request, for: backgroundSession)
+        // A background session resumes a large download by itself, so its reply must be the whole file.
+        if request.downloadPath != nil { urlRequest.setValue(nil, forHTTPHeaderField: "range") }
         // Only upload and download tasks outlive the app.
         let task: URLSessionTask =
             request.bodyPath.map { backgroundSession.uploadTask(with: urlRequest, fromFile: URL(fileURLWithPath: $0)) }
@@ -241,19 +228,5 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     /// A task that is cancelled meanwhile stays cancelled.
     private func resumeTask(_ task: URLSessionTask, at startDate: Date) {
         DispatchQueue.global().asyncAfter(wallDeadline: .now() + max(0, startDate.timeIntervalSinceNow)) { task.resume() }
-    }
-
-    private func buildUrlRequest(_ request: HttpRequest, for session: URLSession) -> URLRequest {
-        // The library has validated the URL.
-        var urlRequest = URLRequest(url: URL(string: request.url)!, cachePolicy: .reloadIgnoringLocalCacheData)
-        urlRequest.httpMethod = request.method
-        urlRequest.timeoutInterval = min(session.configuration.timeoutIntervalForRequest, request.idleTimeout ?? .infinity)
-        urlRequest.setValue("identity", forHTTPHeaderField: "Accept-Encoding")
-        // A background session resumes a large download by itself, so its reply must be the whole file.
-        let omitsRange = session !== foregroundSession && request.downloadPath != nil
-        for (name, value) in request.headers where name != "range" || !omitsRange {
-            urlRequest.setValue(value, forHTTPHeaderField: name)
-        }
-        return urlRequest
     }
 }

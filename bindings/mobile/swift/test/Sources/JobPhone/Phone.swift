@@ -1,0 +1,38 @@
+// The system and the rest of the app around the sample of docs/mobile.md, which scripts/build-swift-test extracts.
+//
+// Usage: JobPhone DIRECTORY. It prints each event. A line on standard input makes the running task expire.
+import BackgroundTasks
+import Foundation
+import Onesum
+
+let trainingSeconds: UInt32 = 1
+let aggregatorUrls = readText("urls.txt").components(separatedBy: "\n")
+let enrolmentUrls = [readText("enrolment-url.txt")]
+
+@main
+enum Phone {
+    static func main() {
+        scheduleTraining(trustToml: readText("trust.toml"))
+        Thread.detachNewThread { while readLine() != nil { BGTaskScheduler.shared.expireTask() } }
+        BGTaskScheduler.shared.runTasks { printLine("stopped") }
+    }
+}
+
+@Sendable func requestAttestation(publicKey: String) -> String { readText("token.txt") }
+
+@Sendable func logEvent(_ event: JobEvent) {
+    switch event {
+    case .saved(let round, _, _):
+        printLine("saved \(round)")
+    case .checked(let report):
+        printLine("checked \(report.round) members=\(report.memberCount) included=\(report.isReceiptIncluded) model=\(report.modelDigest ?? "null")")
+    default:
+        printLine("\(event)")
+    }
+}
+
+private func readText(_ name: String) -> String {
+    try! String(contentsOf: URL(fileURLWithPath: CommandLine.arguments[1]).appendingPathComponent(name), encoding: .utf8)
+}
+
+private func printLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n".utf8)) }
