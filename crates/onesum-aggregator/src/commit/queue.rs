@@ -100,6 +100,10 @@ pub(crate) struct PendingUpload {
     pub reply: Reply,
     /// Dropped once the upload no longer waits for its first answer from the replicas.
     certification_guard: Option<oneshot::Sender<()>>,
+    /// When its last byte arrived.
+    pub(super) completed_at: Instant,
+    /// Whether it has lost a certificate, because another upload left its batch.
+    pub(super) is_recertified: bool,
     _registration: Registration,
 }
 
@@ -171,6 +175,8 @@ impl CommitQueue {
             entry,
             reply: Reply(sender),
             certification_guard: None,
+            completed_at: Instant::now(),
+            is_recertified: false,
             _registration: Registration::new(&self.queue_times),
         };
         (pending, async {
@@ -232,6 +238,7 @@ impl CommitQueue {
         if batch.uploads.len() == upload_count {
             return Some(batch);
         }
+        (batch.uploads.iter_mut()).for_each(|upload| upload.pending.is_recertified = true);
         self.requeue_uploads(batch.uploads);
         None
     }
@@ -266,16 +273,26 @@ impl CommitQueue {
     }
 
     pub async fn wait_for_decided(&self, upload_count: usize) {
-        let count_uploads = || {
-            self.decisions
-                .lock()
-                .iter()
-                .map(Decision::count_uploads)
-                .sum()
-        };
-        while upload_count > count_uploads() {
+        while upload_count > self.count_decided_uploads() {
             self.decision_pushed.notified().await;
         }
+    }
+
+    pub(super) fn count_decided_uploads(&self) -> usize {
+        (self.decisions.lock().iter().map(Decision::count_uploads)).sum()
+    }
+
+    /// Returns the earliest `compute_time` of the certified uploads that wait for the committer.
+    pub(super) fn find_earliest_time(
+        &self,
+        compute_time: impl Fn(&PendingUpload) -> Instant,
+    ) -> Option<Instant> {
+        let decisions = self.decisions.lock();
+        let uploads = decisions.iter().flat_map(|decision| match decision {
+            Decision::Certified(batch) => &batch.uploads[..],
+            Decision::Refused(_) => &[],
+        });
+        uploads.map(|upload| compute_time(&upload.pending)).min()
     }
 
     /// Takes up to `max_count` of the oldest uploads that wait for the replicas, all of one round.

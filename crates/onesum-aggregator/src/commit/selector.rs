@@ -9,7 +9,7 @@ use onesum_state::ledger::{LedgerView, RoundLog};
 use tokio::time::{Instant, sleep_until};
 
 use super::pacing::Pacing;
-use super::queue::{CertifiedUploads, CommitQueue, Decision, QueuedUpload};
+use super::queue::{CertifiedUploads, CommitQueue, Decision, PendingUpload, QueuedUpload};
 use crate::announcements::Announcements;
 
 /// The verdicts on uploads of one round, at most one for each device.
@@ -50,14 +50,29 @@ impl Selector<'_> {
         }
     }
 
+    /// A commit is due one interval after the last, or after the last byte of any of its uploads. Slow
+    /// replicas make every upload that old, so only a recertified one shortens the interval by over half.
     async fn wait_until_due(&self, last_started_at: Instant) {
         self.queue.wait_for_decided(1).await;
         let node_count = self.view.head().map_or(0, |head| head.nodes.len());
-        tokio::select! {
-            biased;
-            () = self.queue.wait_for_flush_request() => {}
-            () = sleep_until(last_started_at + self.pacing.compute_interval(node_count)) => {}
-            () = self.queue.wait_for_decided(self.pacing.urgent_length) => {}
+        let interval = self.pacing.compute_interval(node_count);
+        let compute_due_time = |upload: &PendingUpload| match upload.is_recertified {
+            true => upload.completed_at + interval,
+            false => (upload.completed_at + interval).max(last_started_at + interval / 2),
+        };
+        loop {
+            let upload_count = self.queue.count_decided_uploads();
+            if upload_count >= self.pacing.urgent_length {
+                return;
+            }
+            let due_at = (self.queue.find_earliest_time(compute_due_time).into_iter())
+                .fold(last_started_at + interval, Instant::min);
+            tokio::select! {
+                biased;
+                () = self.queue.wait_for_flush_request() => return,
+                () = sleep_until(due_at) => return,
+                () = self.queue.wait_for_decided(upload_count + 1) => {}
+            }
         }
     }
 

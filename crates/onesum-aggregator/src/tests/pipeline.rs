@@ -13,6 +13,7 @@ use onesum_quorum::testing::build_prefixes;
 use onesum_state::ledger::{Clock, CoveredPrefix, Extent};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, is_append};
@@ -153,6 +154,28 @@ async fn a_void_record_costs_new_certificates_only_for_the_batch_that_made_it_vo
     assert!(results.await.iter().all(Result::is_ok));
     assert_eq!(loser.get_counts(), (phones.len() as u64 - 1, 1));
     assert_eq!(count_signed_batches(&cluster), earlier_count + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_whose_batch_loses_a_duplicate_waits_only_one_commit_interval() {
+    let mut cluster = Cluster::new(2);
+    // So small a sum gets about a second of this.
+    cluster.settings.commit_interval = Duration::from_secs(3_600);
+    let [winner, loser] = start_pair(&cluster).await;
+    let interval = loser.node.build_committer().pacing.compute_interval(1);
+    let phones = cluster.prepare_phones(&loser.round, 4);
+    loser.commit_uploads(&phones[..1]).await;
+
+    // The first two are one batch. The third takes the commit that the second misses.
+    let (started_at, results) = (Instant::now(), loser.queue_uploads(&phones[1..4]).await);
+    winner.node.commit_queue.request_flush();
+    winner.commit_uploads(&phones[1..2]).await;
+    let log = loser.node.view.get_log(RoundNumber::FIRST).unwrap();
+    let has_all_members = |_: &_| (log.count_members() == 4).then_some(());
+    loser.node.view.wait_for_value(has_all_members).await;
+    let wait = started_at.elapsed();
+    assert!(wait < interval * 5 / 4, "{wait:?} of {interval:?}");
+    assert_eq!(results.await, [Ok(()); 3]);
 }
 
 #[tokio::test(start_paused = true)]
