@@ -28,6 +28,13 @@ use crate::round::{RoundTimer, UploadLosses, get_deadline_ms};
 /// not grow with the node count.
 const READ_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
+/// A body of this size takes a phone longer than the node's next periodic read of the ledger, so it starts
+/// without a read of its own. If its device turns out to have a verdict, the staging's sweep ends it.
+const MIN_LONG_BODY_BYTES: usize = 1 << 20;
+
+/// The oldest view on which such a body starts. The periodic reads keep it younger.
+const MAX_LONG_BODY_VIEW_AGE: Duration = Duration::from_secs(1);
+
 pub(crate) struct Submissions {
     pub has_models: bool,
     /// Whether the memory budget has room for a member count and a count of revoked devices.
@@ -178,12 +185,9 @@ impl Submissions {
             return Ok(receipt);
         }
         self.check_model(round, model)?;
-        // The view may lack a batch for which another node has given this device its receipt.
-        if self.readiness.check_readiness().is_ok() {
-            (budget.apply_timeout(self.read_ledger_since(requested_at))).await??;
-            if let Some(receipt) = self.find_receipt(round, entry, budget).await? {
-                return Ok(receipt);
-            }
+        let since = requested_at - self.choose_max_view_age(extent);
+        if let Some(receipt) = self.find_receipt_since(since, round, entry, budget).await? {
+            return Ok(receipt);
         }
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
         extent.check_size(announced.round.upload_size())?;
@@ -197,7 +201,11 @@ impl Submissions {
         let arrival = arrival?;
         let round_with_model = announced.round.clone().with_model(model);
         (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
-        check_credential_expiry(announced.round.task(), &entry.credential, &self.wall_clock)?;
+        let task = announced.round.task();
+        if let Err(error) = check_credential_expiry(task, &entry.credential, &self.wall_clock) {
+            let receipt = self.find_receipt_since(requested_at, round, entry, budget);
+            return receipt.await?.ok_or(error);
+        }
         if let Some(receipt) = self.check_revocation(round, entry, budget).await? {
             return Ok(receipt);
         }
@@ -253,8 +261,35 @@ impl Submissions {
         Ok(receipt)
     }
 
+    fn choose_max_view_age(&self, extent: RequestExtent) -> Duration {
+        let upload_size = self.view.head().map_or(0, |head| head.upload_size);
+        match upload_size.saturating_sub(extent.offset) {
+            MIN_LONG_BODY_BYTES.. => MAX_LONG_BODY_VIEW_AGE,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// [`Self::find_receipt`] in a view with every batch that any node had committed at `time`. An unready
+    /// node returns `None`.
+    async fn find_receipt_since(
+        &self,
+        time: Instant,
+        round: RoundNumber,
+        entry: &Entry,
+        budget: &mut StorageBudget,
+    ) -> RequestResult<Option<Receipt>> {
+        if self.readiness.check_readiness().is_err() {
+            return Ok(None);
+        }
+        (budget.apply_timeout(self.read_ledger_since(time))).await??;
+        self.find_receipt(round, entry, budget).await
+    }
+
     async fn read_ledger_since(&self, time: Instant) -> Result<(), AggregatorError> {
-        if let Some(head) = self.view.head().filter(|head| head.read_at <= time) {
+        if let Some(head) = self.view.head() {
+            if head.read_at > time {
+                return Ok(());
+            }
             sleep_until(head.read_at + READ_INTERVAL_PER_NODE * self.count_nodes() as u32).await;
         }
         self.view.read_since(time).await?;

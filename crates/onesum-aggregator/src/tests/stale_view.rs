@@ -5,10 +5,15 @@ use std::time::{Duration, Instant};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_storage::testing::{Call, CallKind, Fault};
-use onesum_testing::wait_for_value;
+use onesum_testing::{wait_for_value, wait_until_async};
+use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
 
 use super::harness::{Cluster, crash, get_code, is_outcome_write};
-use super::partial_upload::{read_reply, send_range_with_headers};
+use super::partial_upload::{read_reply, send_prefix, send_range_with_headers, wait_for_prefix};
+
+/// Its uploads have over 1 MiB.
+const LONG_BODY_DIMENSION: u32 = 200_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_finished_round_is_never_reported_as_pending() {
@@ -151,4 +156,36 @@ async fn a_member_gets_its_receipt_without_a_body_from_a_node_that_has_yet_to_se
         reply.contains("200 OK") || reply.contains("unavailable"),
         "{reply}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_members_long_body_ends_with_its_receipt_once_the_node_sees_it() {
+    let cluster = Cluster::new(LONG_BODY_DIMENSION);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&stale).await, 1);
+    let request = send_prefix(&stale, &phones[0], 40).await;
+    wait_for_prefix(&stale, &phones[0], 40).await;
+    cluster.upload_all(&current, &phones).await;
+
+    // The idle timeout would take 30 s.
+    let reply = timeout(Duration::from_secs(20), read_reply(request)).await;
+    assert!(reply.as_ref().unwrap().contains("200 OK"), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_bodies_start_without_reads_of_the_ledger() {
+    let cluster = Cluster::new(LONG_BODY_DIMENSION);
+    let node = cluster.start_node().await;
+    let phone = &cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1)[0];
+    let view = node.state.upgrade().unwrap().view.clone();
+    // A periodic read can coincide with any one request.
+    wait_until_async("a body starts without a read", async || {
+        let read_at = view.head().unwrap().read_at;
+        let headers = "expect: 100-continue\r\n";
+        let mut request = send_range_with_headers(&node, phone, 0..0, headers).await;
+        let mut status = [0; 12];
+        request.read_exact(&mut status).await.unwrap();
+        status == *b"HTTP/1.1 100" && view.head().unwrap().read_at == read_at
+    })
+    .await;
 }

@@ -24,6 +24,8 @@ pub(crate) enum StagingError {
 pub(crate) enum EvictionCause {
     #[error("its round closed")]
     RoundClosed,
+    #[error("its device has a verdict")]
+    Decided,
     #[error("it sent nothing for {0:?}")]
     Idle(Duration),
     #[error("its new bytes are {0:?} behind the minimum rate, and other uploads are waiting")]

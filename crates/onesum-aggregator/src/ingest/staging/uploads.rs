@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, Entry, Round, RoundNumber, Task};
-use onesum_state::ledger::LedgerView;
+use onesum_state::ledger::{LedgerView, RoundLog};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -150,6 +150,9 @@ impl Staging {
             let head = view.wait_for(|_| true).await;
             let open_round = head.open_round();
             self.set_round_duration(head.get_round_duration());
+            if let Ok(log) = view.get_log(open_round) {
+                self.evict_decided_uploads(&log);
+            }
             self.sweep(open_round);
             if std::mem::replace(&mut swept_round, open_round) != open_round {
                 self.pool.release_unused_memory();
@@ -158,6 +161,17 @@ impl Staging {
             let close = view.wait_for(|head| head.open_round() > open_round);
             let _ = timeout(SWEEP_INTERVAL, close).await;
         }
+    }
+
+    /// Removes the uploads of the devices that have a verdict in `log`, which another node may have given.
+    fn evict_decided_uploads(&self, log: &RoundLog) {
+        self.devices.lock().retain(|&(round, device_id), state| {
+            let is_decided = round == log.round() && log.has_verdict(device_id);
+            if is_decided && let DeviceState::Uploading(upload) = state {
+                upload.evict(EvictionCause::Decided);
+            }
+            !is_decided
+        });
     }
 
     /// Removes the uploads that are finished, idle, too slow, or of a round before `open_round`.

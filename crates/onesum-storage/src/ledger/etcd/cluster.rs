@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -164,6 +164,23 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Returns [`Self::check_member`] of each member. That takes one read from each if their revisions
+    /// are equal, since no comparison could then tell them apart.
+    pub async fn check_members(&self) -> Vec<Result<ResponseHeader, Status>> {
+        let probes = (self.members.iter()).map(|member| member.probe_quorum(&self.probe_key));
+        let results = join_all(probes).await;
+        let mut revisions = results.iter().flatten().map(|header| header.revision);
+        let first_revision = revisions.next();
+        if revisions.all(|revision| Some(revision) == first_revision) {
+            return results;
+        }
+        let compare_member = async |(member_index, result): (usize, Result<_, Status>)| {
+            result?;
+            self.check_member(member_index).await
+        };
+        join_all(results.into_iter().enumerate().map(compare_member)).await
     }
 
     /// Probes one member. Fails, and leaves it, if a majority of the members have another history.

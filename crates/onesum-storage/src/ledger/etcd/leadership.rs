@@ -13,6 +13,9 @@ use super::messages::{Request, ResponseHeader};
 /// The first request may include a handshake, and any may meet a short pause.
 const SAMPLE_COUNT: usize = 3;
 
+/// A round trip this short needs no further sample.
+const NEAR_LATENCY: Duration = Duration::from_millis(10);
+
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a member says about itself, without asking another.
@@ -30,12 +33,16 @@ pub async fn measure_member(member: &Member) -> Option<MemberRole> {
         let start_time = Instant::now();
         let response = timeout(SAMPLE_TIMEOUT, member.send_probe(RoleRequest {})).await;
         let RoleResponse { header, leader_id } = response.ok()?.ok()?;
-        let latency = (fastest.map(|earlier| earlier.latency)).unwrap_or(Duration::MAX);
+        let earlier_latency = fastest.map_or(Duration::MAX, |earlier| earlier.latency);
+        let latency = earlier_latency.min(start_time.elapsed());
         fastest = Some(MemberRole {
             member_id: header.member_id,
             is_leader: header.member_id == leader_id,
-            latency: latency.min(start_time.elapsed()),
+            latency,
         });
+        if latency <= NEAR_LATENCY {
+            break;
+        }
     }
     fastest
 }
