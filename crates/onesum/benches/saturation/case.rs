@@ -66,16 +66,16 @@ impl Case {
                 ..defaults
             },
             Self::Link => Settings {
-                dimension: 500_000,
-                saturating_phone_count: 250,
-                link_bytes_per_second: 150e6,
+                dimension: 200_000,
+                median_uplink_mbit_s: 4.0,
+                saturating_phone_count: 200,
+                link_bytes_per_second: 50e6,
                 ..defaults
             },
             Self::Cpu => Settings {
-                dimension: 2_000_000,
-                median_uplink_mbit_s: 50.0,
+                dimension: 400_000,
                 saturating_phone_count: 130,
-                core_shares: Some((Role::Aggregator, &[0.4])),
+                core_shares: Some((Role::Aggregator, &[0.2])),
                 ..defaults
             },
             Self::Staging => Settings {
@@ -84,7 +84,7 @@ impl Case {
                 ..defaults
             },
             Self::Replicas => Settings {
-                core_shares: Some((Role::Enclave, &[0.07; 4])),
+                core_shares: Some((Role::Enclave, &[0.2; 4])),
                 ..defaults
             },
             Self::Storage => Settings {

@@ -3,10 +3,12 @@
 //! Either delays every reply from another node. A slow upload shows nothing, since its device may be slow.
 //! A delay that outlasts the load has another cause, such as a longer route, and so becomes the base.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -23,8 +25,8 @@ const MAX_TOTAL_DELAY: Duration = Duration::from_millis(300);
 const SEVERE_TOTAL_DELAY: Duration = Duration::from_secs(1);
 /// The second peer is asked if the first takes longer than this, since one slow peer is no congestion.
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
-/// A probe also waits this often for the runtime's other tasks. A verdict takes many such turns, so
-/// it is late long before one turn takes [`MAX_PROBE_DELAY`].
+/// A probe also waits this often for the other tasks of the requests' runtime. An upload takes many
+/// such turns, so it is late long before one turn takes [`MAX_PROBE_DELAY`].
 const YIELD_COUNT: usize = 4;
 /// The time between two probes while the uploads multiply or are limited.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -53,6 +55,8 @@ pub(crate) struct Load {
 pub(super) struct CongestionProbe {
     state: Mutex<State>,
     requested: Notify,
+    /// The runtime that serves the uploads. The probe runs on another, which they do not delay.
+    request_runtime: OnceLock<Handle>,
 }
 
 #[derive(Default)]
@@ -104,6 +108,7 @@ impl CongestionProbe {
     /// Returns whether a new upload may start beside `upload_count` others. It also requests the
     /// probes, so a node that admits nobody sends none.
     pub fn has_room(&self, upload_count: usize) -> bool {
+        self.request_runtime.get_or_init(Handle::current);
         let mut state = self.state.lock();
         let total_delay = state.measure_total_delay();
         if total_delay > MAX_TOTAL_DELAY {
@@ -148,13 +153,19 @@ impl CongestionProbe {
                 _ = ask_first_peer() => sent_at,
                 _ = sleep(HEDGE_DELAY).then(|()| ask_second_peer()) => sent_at + HEDGE_DELAY,
             };
-            for _ in 0..YIELD_COUNT {
-                yield_now().await;
+            if let Some(runtime) = self.request_runtime.get() {
+                let _fails_at_shutdown = runtime.spawn(yield_repeatedly()).await;
             }
             let (round_trip, load) = (asked_at.elapsed(), measure_load());
             self.state.lock().record_round_trip(round_trip, load);
             sleep(MIN_PROBE_INTERVAL).await;
         }
+    }
+}
+
+async fn yield_repeatedly() {
+    for _ in 0..YIELD_COUNT {
+        yield_now().await;
     }
 }
 

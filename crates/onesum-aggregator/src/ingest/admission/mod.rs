@@ -3,6 +3,7 @@
 //!
 //! An admitted upload is never slowed here. `journal/admission-window.md` has the measurements.
 
+mod backlog;
 mod congestion;
 mod outage;
 mod target;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use onesum_protocol::{DeviceId, RoundNumber};
 use parking_lot::Mutex;
 
+use self::backlog::UploadId;
 use self::congestion::CongestionProbe;
 pub(crate) use self::congestion::Load;
 pub(crate) use self::window::MIN_WINDOW_SIZE;
-use self::window::{UploadId, Window};
+use self::window::Window;
 
 pub(crate) struct Admission {
     window: Mutex<Window>,

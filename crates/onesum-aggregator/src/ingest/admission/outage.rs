@@ -41,6 +41,10 @@ impl OutageTimer {
             .is_some_and(|(start, end)| start <= end + MAX_VALIDATION_GAP)
     }
 
+    pub fn count_active_validations(&self) -> usize {
+        self.active_validation_count
+    }
+
     pub fn start_validation(&mut self) {
         self.active_validation_count += 1;
         self.gap_start.get_or_insert_with(Instant::now);

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::pending;
 
-use tokio::time::{Instant, advance, sleep};
+use tokio::runtime::Builder;
+use tokio::time::{Instant, advance, pause, sleep, timeout};
 
 use super::*;
 
@@ -565,18 +566,48 @@ async fn the_queue_stays_short_when_another_node_takes_half_of_saturated_replica
     assert_busy_with_short_queue(&node, &totals);
 }
 
-/// Known issue: If a node suddenly loses most of its share of saturated replicas, or is saturated
-/// itself, uploads that it has admitted can wait over 3 s for their receipts.
-/// Remedy: Give the replicas or the node more CPU.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: admitted uploads wait over 3 s")]
 async fn the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas() {
     let mut node = Node::new(5.0);
     node.run(20).await;
     node.validation_rate /= 8.0;
     let totals = node.run(10).await;
+    assert!(totals.p99_seconds <= 3.0, "{totals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_uploads_reach_saturated_replicas_at_a_steady_rate() {
+    let mut node = Node::with_large_uploads();
+    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
+    (node.batch_size, node.commit_seconds) = (Some(16), 0.3);
+    // The uploads that begin before the first queue show the node its capacity.
+    node.run(60).await;
+    let totals = node.run(100).await;
     assert!(
-        totals.p99_seconds <= 3.0,
-        "known issue: admitted uploads wait over 3 s: {totals:?}"
+        totals.verdict_rate > 0.9 * node.validation_rate && totals.p99_seconds <= 3.0,
+        "{totals:?}"
     );
+
+    node.offered_rate = 45.0;
+    node.run(30).await;
+    assert_eq!(node.run(30).await.refused_count, 0);
+    (node.offered_rate, node.validation_rate) = (150.0, 200.0);
+    node.run(40).await;
+    assert_eq!(node.run(30).await.refused_count, 0);
+}
+
+#[test]
+fn a_busy_runtime_of_requests_is_congestion() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let build_runtime = || Builder::new_current_thread().enable_time().build().unwrap();
+    let (probe_runtime, request_runtime) = (build_runtime(), build_runtime());
+    // Afterwards nothing drives that runtime, as if one connection occupied it.
+    request_runtime.block_on(async { drop(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE)) });
+    let probing = admission.run_probe(|| async {}, || async {}, keep_load(MIN_WINDOW_SIZE));
+    probe_runtime.block_on(async {
+        pause();
+        let _elapsed = timeout(Duration::from_secs(1), probing).await;
+        let refusal = admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE).err();
+        assert_eq!(refusal, Some(Overload::Congestion));
+    });
 }

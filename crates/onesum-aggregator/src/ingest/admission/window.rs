@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::backlog::{BacklogLimit, MIN_QUEUED_VALIDATION_TIME, UploadId};
 use super::outage::{MAX_VALIDATION_GAP, OutageTimer};
 use super::target::Target;
 
@@ -25,12 +26,6 @@ const ARRIVAL_BYTES: f64 = 1e6;
 
 /// The longest time that a refused device is told to wait.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-
-/// A validation takes one round trip, so one that has lasted this long has waited behind others.
-const MIN_QUEUED_VALIDATION_TIME: Duration = Duration::from_millis(250);
-
-/// Ids ascend with time.
-pub(super) type UploadId = u64;
 
 pub(super) struct Window {
     target: Target,
@@ -52,6 +47,7 @@ pub(super) struct Window {
     busy_time: Duration,
     validation_count: usize,
     outages: OutageTimer,
+    backlog: BacklogLimit,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
@@ -87,6 +83,7 @@ impl Window {
             busy_time: Duration::ZERO,
             validation_count: 0,
             outages: OutageTimer::default(),
+            backlog: BacklogLimit::new(),
             next_id: 0,
             last_retry_at: Instant::now(),
         }
@@ -111,11 +108,13 @@ impl Window {
         }
         let arrival_count = self.arrival_times.len() as f64 * self.arrival_weight;
         self.pending.len() + arrival_count as usize >= self.compute_size()
+            || !(self.backlog).has_room(self.outages.count_active_validations())
     }
 
     pub fn add_arrival(&mut self) -> UploadId {
         self.next_id += 1;
         self.arrival_times.insert(self.next_id, Instant::now());
+        self.backlog.add_arrival(self.next_id);
         self.next_id
     }
 
@@ -123,6 +122,7 @@ impl Window {
         self.target.commit_interval = commit_interval;
         self.next_id += 1;
         self.outages.start_validation();
+        self.backlog.record_complete_upload();
         let upload = PendingUpload {
             completed_at: Instant::now(),
             earlier_verdict_count: self.verdict_count,
@@ -156,12 +156,15 @@ impl Window {
             self.busy_time += gap;
         }
         let wait = (self.busy_time - upload.earlier_busy_time).min(upload.completed_at.elapsed());
-        upload.queue_time = Some(wait.saturating_sub(min_duration));
+        let queue_time = *upload.queue_time.insert(wait.saturating_sub(min_duration));
+        let queue_length = self.outages.count_active_validations();
+        (self.backlog).record_validation(queue_time, min_duration, queue_length);
     }
 
     /// Removes an arrival, or a complete upload that has its verdict.
     pub fn remove_upload(&mut self, id: UploadId) {
         self.arrival_times.remove(&id);
+        self.backlog.remove_arrival(id);
         self.record_validation(id, Duration::ZERO);
         let Some(upload) = self.pending.remove(&id) else {
             return;
