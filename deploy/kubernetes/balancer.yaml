@@ -5,6 +5,8 @@ metadata:
   name: balancer
 spec:
   type: LoadBalancer
+  # Otherwise the machine that receives a connection forwards it to a balancer in any zone.
+  externalTrafficPolicy: Local
   selector: {onesum/role: balancer}
   ports:
     - {port: 443, targetPort: 8443}
@@ -18,12 +20,15 @@ spec:
   selector:
     matchLabels: {onesum/role: balancer}
 ---
+# Traffic between zones is billed. So balancer N runs in the zone of aggregator N, and prefers that one.
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: balancer
 spec:
-  replicas: 2
+  serviceName: balancer
+  podManagementPolicy: Parallel
+  replicas: 3
   selector:
     matchLabels: {onesum/role: balancer}
   template:
@@ -32,6 +37,14 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {onesum/role: aggregator}
+              # This needs Kubernetes 1.31.
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
       # The image's stop signal, SIGUSR1, lets the requests in progress finish.
       terminationGracePeriodSeconds: 75
       securityContext:
@@ -51,6 +64,12 @@ spec:
             - {name: ONESUM_AGGREGATOR_0, value: "aggregator-0:7400"}
             - {name: ONESUM_AGGREGATOR_1, value: "aggregator-1:7400"}
             - {name: ONESUM_AGGREGATOR_2, value: "aggregator-2:7400"}
+            - name: ONESUM_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            - {name: ONESUM_ZONE_0, value: "0"}
+            - {name: ONESUM_ZONE_1, value: "1"}
+            - {name: ONESUM_ZONE_2, value: "2"}
             - {name: ONESUM_JOINED, value: "joined.onesum.svc.cluster.local:7400"}
           resources:
             requests: {cpu: "2", memory: 4Gi}

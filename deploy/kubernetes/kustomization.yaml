@@ -15,6 +15,7 @@ patches:
   - path: node.patch.yaml
     target:
       kind: StatefulSet
+      name: aggregator|enclave|etcd|store
 images:
   - name: onesum
     newName: registry.example.com/onesum

@@ -7,9 +7,9 @@
 //! The cases alternate, so that a noisy machine affects them alike. Uploads are small, and commits are
 //! frequent, so that a delay in the aggregator is not hidden by the transfer or the commit interval.
 
-#[path = "../tests/support/cache.rs"]
+#[path = "../tests/support/nginx.rs"]
 #[allow(dead_code, reason = "the tests use the rest")]
-mod cache;
+mod nginx;
 #[path = "../tests/support/program.rs"]
 mod program;
 
@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use cache::Cache;
+use nginx::Nginx;
 
 const DIMENSION: usize = 1_000;
 const CONNECTION_COUNT: u32 = 500;
@@ -103,7 +103,7 @@ async fn compare_cases(arguments: &Arguments, fleet_runtime: &Runtime) -> anyhow
     cluster.wait_until_ready(Duration::from_secs(60)).await?;
     let (trust, urls) = (cluster.get_trust(), cluster.get_aggregator_urls());
     let port = urls[0].port().context("the URL has a port")?;
-    let cache = Cache::start(cluster.get_directory(), port, 2)?;
+    let cache = Nginx::start_cache(cluster.get_directory(), port, 2)?;
     let cache_port = cache.url.port().context("the URL has a port")?;
     let pid = cluster
         .get_pid("aggregator-0")

@@ -1,4 +1,4 @@
-//! Traffic through HAProxy, with the sample configuration.
+//! Traffic through HAProxy and nginx, with the sample configurations.
 
 use std::io;
 use std::path::Path;
@@ -15,9 +15,11 @@ use reqwest::{Body, Method};
 use tokio::time::{sleep, timeout};
 
 use crate::haproxy::build_haproxy_command;
+use crate::nginx::Nginx;
 use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_mode, get_program};
 
 const CONCURRENT_DEVICE_COUNT: usize = 250;
+const NGINX_CONFIG: &str = include_str!("../../../../deploy/nginx.conf");
 
 fn build_options(dimension: u32) -> InitOptions {
     InitOptions {
@@ -181,54 +183,76 @@ async fn retries_reach_the_aggregator_that_holds_the_partial_upload_until_the_ro
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn uploads_stay_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregator() {
+async fn haproxy_keeps_uploads_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregator() {
     let variables = [
         ("ONESUM_ZONE", "b"),
         ("ONESUM_ZONE_0", "a"),
         ("ONESUM_ZONE_1", "b"),
         ("ONESUM_ZONE_2", "c"),
     ];
+    let mut balanced = BalancedCluster::start_with_variables(build_options(2), &variables).await;
+    check_zone_of_second_aggregator(&mut balanced).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nginx_keeps_uploads_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregator() {
+    let mut balanced = BalancedCluster::start(build_options(2)).await;
+    let mut config = NGINX_CONFIG.replace("${ONESUM_AGGREGATOR_NAME}", "localhost");
+    for (index, url) in balanced.cluster.get_aggregator_urls().iter().enumerate() {
+        let state = if index == 1 { "" } else { "down" };
+        config = config
+            .replace(&format!("${{ONESUM_AGGREGATOR_{index}}}"), url.authority())
+            .replace(&format!("${{ONESUM_REMOTE_{index}}}"), state);
+    }
+    let nginx = Nginx::start(balanced.cluster.get_directory(), &config, 1).unwrap();
+    balanced.url = nginx.url.origin().ascii_serialization();
+    balanced.client = balanced.workspace.build_client(vec![nginx.url.clone()]);
+    check_zone_of_second_aggregator(&mut balanced).await;
+}
+
+async fn check_zone_of_second_aggregator(balanced: &mut BalancedCluster) {
+    const DEVICE_COUNT: u32 = 100;
     let BalancedCluster {
         url,
         client,
         enroller,
         cluster,
         ..
-    } = &mut BalancedCluster::start_with_variables(build_options(2), &variables).await;
+    } = balanced;
     let round = client.fetch_open_round().await.unwrap().round;
     let (http_client, urls) = (
         build_http_client(client.trust()),
         cluster.get_aggregator_urls(),
     );
-    // An upload without an entry is refused by the aggregator that it reaches, which counts that.
-    let count_arrivals = async |route: u32| {
-        let upload = prepare_upload(
-            &MemoryDevice::new(enroller.enroll_device()),
-            &round,
-            &[1, 2],
-        );
-        let path = client.trust().build_base_path().unwrap() + &upload.unwrap().ticket.build_path();
-        let request = http_client.put(format!("{url}{path}"));
-        let response = request.header(ROUTE_HEADER, route).send().await.unwrap();
-        let code: &str = response.json::<api::Problem>().await.unwrap().code.into();
-        let (prefix, mut counts) = (
-            format!("onesum_error_replies_total{{code=\"{code}\""),
-            Vec::new(),
-        );
+    let fetch_counts = async |prefix: &str| {
+        let mut counts = Vec::<u32>::new();
         for url in &urls {
             let response = http_client.get(url.join("/metrics").unwrap()).send().await;
             let metrics = response.unwrap().text().await.unwrap();
-            let line = metrics.lines().find(|line| line.starts_with(&prefix));
-            counts.push(
-                line.unwrap()
-                    .rsplit(' ')
-                    .next()
-                    .unwrap()
-                    .parse::<u32>()
-                    .unwrap(),
-            );
+            let line = metrics.lines().find(|line| line.starts_with(prefix));
+            counts.push(line.unwrap().rsplit(' ').next().unwrap().parse().unwrap());
         }
         counts
+    };
+    let submit_update = async || {
+        let device = Arc::new(MemoryDevice::new(enroller.enroll_device()));
+        let options = SubmitOptions::default();
+        client.submit(device, vec![1, 2], &options).await.unwrap();
+    };
+    // A refused upload may leave the zone, and so few at once cause no refusal.
+    (stream::iter(0..DEVICE_COUNT).for_each_concurrent(10, |_| submit_update())).await;
+    let counts = fetch_counts("onesum_committed_updates_total").await;
+    assert!(counts[1] >= DEVICE_COUNT * 98 / 100, "{counts:?}");
+
+    // An upload without an entry is refused by the aggregator that it reaches, which counts that.
+    let count_arrivals = async |route: u32| {
+        let device = MemoryDevice::new(enroller.enroll_device());
+        let upload = prepare_upload(&device, &round, &[1, 2]).unwrap();
+        let path = client.trust().build_base_path().unwrap() + &upload.ticket.build_path();
+        let request = http_client.put(format!("{url}{path}"));
+        let response = request.header(ROUTE_HEADER, route).send().await.unwrap();
+        let code: &str = response.json::<api::Problem>().await.unwrap().code.into();
+        fetch_counts(&format!("onesum_error_replies_total{{code=\"{code}\"")).await
     };
     for count in 1..=20 {
         assert_eq!(count_arrivals(0).await, [0, count, 0]);
@@ -239,11 +263,7 @@ async fn uploads_stay_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregato
     .await;
 
     cluster.kill("aggregator-1").unwrap();
-    let device = Arc::new(MemoryDevice::new(enroller.enroll_device()));
-    (client
-        .submit(device, vec![1, 2], &SubmitOptions::default())
-        .await)
-        .unwrap();
+    submit_update().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,9 @@ mod haproxy;
 mod hosts;
 mod init;
 mod load_balancer;
+#[path = "../support/nginx.rs"]
+#[allow(dead_code, reason = "the service suite uses the rest")]
+mod nginx;
 mod node;
 mod release;
 mod schema;

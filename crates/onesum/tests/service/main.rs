@@ -6,8 +6,6 @@ mod absence;
 mod backup;
 mod backup_manifest;
 mod browser;
-#[path = "../support/cache.rs"]
-mod cache;
 mod client_verdicts;
 mod collusion;
 mod copies;
@@ -27,6 +25,8 @@ mod migration;
 mod models;
 mod monitoring;
 mod moves;
+#[path = "../support/nginx.rs"]
+mod nginx;
 mod node_revocation;
 mod phones;
 mod reboots;

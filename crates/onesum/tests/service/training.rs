@@ -24,8 +24,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use url::Url;
 
-use crate::cache::Cache;
 use crate::harness::{AGGREGATORS, FLOOR, Service, apply_timeout, build_options, empty_directory};
+use crate::nginx::Nginx;
 use crate::phones::{Cohort, Phone, certify_phones, release_batches};
 use crate::support::{build_client_options, build_http_client, list_files};
 
@@ -155,7 +155,7 @@ async fn requests_to_the_origin_of_a_cache_do_not_grow_with_the_phones() {
     })
     .await;
     let origin = Proxy::start(&service, Vec::new()).await;
-    let cache = Cache::start(
+    let cache = Nginx::start_cache(
         service.cluster.get_directory(),
         origin.url.port().unwrap(),
         2,
@@ -246,7 +246,7 @@ async fn start_cache_of(path: &str) -> (Service, impl AsyncFn() -> u16 + use<>) 
     })
     .await;
     let origin_port = service.cluster.get_aggregator_urls()[0].port().unwrap();
-    let cache = Cache::start(service.cluster.get_directory(), origin_port, 1).unwrap();
+    let cache = Nginx::start_cache(service.cluster.get_directory(), origin_port, 1).unwrap();
     let trust = service.cluster.get_trust();
     let (http, path) = (
         build_http_client(trust),

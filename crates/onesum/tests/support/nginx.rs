@@ -1,4 +1,4 @@
-//! nginx with the sample configuration of a cache.
+//! nginx with a sample configuration.
 
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::Path;
@@ -11,36 +11,37 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use url::Url;
 
-const SAMPLE_CONFIG: &str = include_str!("../../../../deploy/nginx-cache.conf");
+const CACHE_CONFIG: &str = include_str!("../../../../deploy/nginx-cache.conf");
 
-/// A running cache. Dropping it stops nginx.
-pub struct Cache {
+/// A running nginx. Dropping it stops the process.
+pub struct Nginx {
     pub url: Url,
     process: Child,
     directory: TempDir,
     _ports: PortReservation,
 }
 
-impl Cache {
-    /// Starts `worker_count` workers in front of the local `origin_port` of the deployment at `task`.
-    pub fn start(task: &Path, origin_port: u16, worker_count: usize) -> anyhow::Result<Self> {
+impl Nginx {
+    /// Starts a cache in front of the local `origin_port` of the deployment at `task`.
+    pub fn start_cache(task: &Path, origin_port: u16, worker_count: usize) -> anyhow::Result<Self> {
+        let config = CACHE_CONFIG
+            .replace("${ONESUM_ORIGIN}", &format!("127.0.0.1:{origin_port}"))
+            .replace("${ONESUM_ORIGIN_NAME}", "localhost");
+        Self::start(task, &config, worker_count)
+    }
+
+    /// Sets the address, the certificate and the authority in the sample `config`, and runs it.
+    pub fn start(task: &Path, config: &str, worker_count: usize) -> anyhow::Result<Self> {
         let (directory, ports) = (TempDir::new()?, PortReservation::acquire()?);
         let (path, port) = (directory.path(), ports.get_base_port());
         Deployment::open(task)?
-            .issue_server_certificate(&["127.0.0.1".into()], &path.join("cache.pem"))?;
+            .issue_server_certificate(&["127.0.0.1".into()], &path.join("nginx.pem"))?;
         let authority = task.join("authority/tls-authority.pem");
-        let config = [
-            ("${ONESUM_LISTEN}", format!("127.0.0.1:{port}")),
-            ("${ONESUM_CERTIFICATE}", "cache.pem".into()),
-            ("${ONESUM_TLS_AUTHORITY}", authority.display().to_string()),
-            ("${ONESUM_ORIGIN}", format!("127.0.0.1:{origin_port}")),
-            ("${ONESUM_ORIGIN_NAME}", "localhost".into()),
-            ("processes auto", format!("processes {worker_count}")),
-        ]
-        .iter()
-        .fold(SAMPLE_CONFIG.to_owned(), |config, (name, value)| {
-            config.replace(name, value)
-        });
+        let config = config
+            .replace("${ONESUM_LISTEN}", &format!("127.0.0.1:{port}"))
+            .replace("${ONESUM_CERTIFICATE}", "nginx.pem")
+            .replace("${ONESUM_TLS_AUTHORITY}", &authority.display().to_string())
+            .replace("processes auto", &format!("processes {worker_count}"));
         fs::write(path.join("nginx.conf"), config)?;
         // Under root, the workers would otherwise be a user that cannot enter the directory.
         let user = if rustix::process::geteuid().is_root() {
@@ -79,7 +80,7 @@ impl Cache {
     }
 }
 
-impl Drop for Cache {
+impl Drop for Nginx {
     /// After `SIGKILL` the workers would go on running.
     fn drop(&mut self) {
         let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
