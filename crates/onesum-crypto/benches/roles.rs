@@ -7,11 +7,14 @@
 //! | `4096` to `32768` | That degree |
 //! | `uncoded` | No carry code |
 //! | `dimension=N` | Instead of 2,000,000 values |
+//! | `threads=N` | For the whole upload |
+//! | `device` | Only the device |
 //! | `avx2`, `portable` | That backend, which also excludes IFMA |
 
 mod timing;
 
 use std::error::Error;
+use std::num::NonZeroUsize;
 
 use onesum_crypto::*;
 use rand::prelude::*;
@@ -39,6 +42,9 @@ fn main() -> Outcome {
     let dimension = (arguments.iter())
         .find_map(|argument| argument.strip_prefix("dimension="))
         .map_or(Ok(2_000_000), str::parse)?;
+    let thread_count = (arguments.iter())
+        .find_map(|argument| argument.strip_prefix("threads="))
+        .map_or(Ok(NonZeroUsize::MIN), str::parse)?;
     // The floats have about the root mean square of their level, and the integers are at both ends.
     let (value_range, choices) = if has_argument("floats") {
         (
@@ -89,10 +95,42 @@ fn main() -> Outcome {
     let keys =
         Vec::from_iter((0..SEED_COUNT as u8).map(|index| RoundSecretKey::derive(&[index; 32])));
     backend.run_scoped(|| {
+        time_whole_upload(&round, &keys, &values, thread_count)?;
         let upload = run_device(&round, &keys, &values)?;
+        if has_argument("device") {
+            return Ok(());
+        }
         let (releases, row_sums) = run_replicas(&round, &keys, &upload)?;
         let result = run_aggregator(&round, &upload, releases, row_sums)?;
         run_verifier(&layout, &result, &values)
+    })
+}
+
+/// Times all of a device's work on rounded values, as in a new process.
+fn time_whole_upload(
+    round: &RoundParameters,
+    keys: &[RoundSecretKey],
+    values: &[i32],
+    thread_count: NonZeroUsize,
+) -> Outcome {
+    let (layout, round_keys) = (
+        round.layout(),
+        Vec::from_iter(keys.iter().map(|key| Some(key.to_public_key()))),
+    );
+    println!("Device, on {thread_count} threads");
+    measure("whole upload, with table", RUN_COUNT, || -> Outcome {
+        let mut clipped = None;
+        if layout.scalar_count() > 0 {
+            layout.clip_runs_with_threads(clipped.insert(values.to_vec()), &[6; 32], thread_count);
+        }
+        let (table, values) = (
+            CommitmentTable::with_threads(layout, thread_count),
+            clipped.as_deref().unwrap_or(values),
+        );
+        let update = CommittedUpdate::with_threads(&table, values, &[], &[3; 32], thread_count)?;
+        let attempt = UploadAttempt::new(round, &round_keys, b"", &update, &[3; 32], 0)?;
+        attempt.prepare_upload(&mut vec![0; layout.body_size()])?;
+        Ok(())
     })
 }
 

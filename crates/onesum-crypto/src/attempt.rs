@@ -141,6 +141,7 @@ impl<'a> UploadAttempt<'a> {
         );
         BodyGenerator {
             round: self.id.round,
+            executor: self.update.executor,
             runs: &self.update.runs,
             total,
             noise: collect_buffer(noise.iter().map(|value| (*value).into())),

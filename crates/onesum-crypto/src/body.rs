@@ -9,6 +9,7 @@ use crate::buffer::Buffer;
 use crate::carry::{add_symbols, compute_encoded_size, compute_syndrome, encode_symbols};
 use crate::clipping::widen_values;
 use crate::constant_time::declassify;
+use crate::executor::Executor;
 use crate::layout::Layout;
 use crate::packing::{Encoder, Segment};
 use crate::prime::Prime;
@@ -56,6 +57,7 @@ impl<'a> Mask<'a> {
 /// Writes any part of one upload's body, as often as needed. It holds under 1 MB at 2,000,000 values.
 pub struct BodyGenerator<'a, T = i32> {
     pub(crate) round: RoundParameters,
+    pub(crate) executor: Executor,
     pub(crate) runs: &'a [&'a [T]],
     /// The sum over all seeds.
     pub(crate) total: ShareSum,
@@ -83,7 +85,7 @@ impl Layout {
     }
 }
 
-impl<T: Copy + Into<i64>> BodyGenerator<'_, T> {
+impl<T: Copy + Into<i64> + Sync> BodyGenerator<'_, T> {
     /// Overwrites `part` with the body's bytes from `offset`. Each call repeats the transforms of
     /// the whole mask, so more parts take less memory and more time.
     ///
@@ -142,48 +144,59 @@ impl<T: Copy + Into<i64>> BodyGenerator<'_, T> {
             Encoder::new(layout),
         );
         let mut digits = Buffer::<Tile>::new(stripes.len() * layout.prime_count);
-        let mut residues = Buffer::new(layout.degree.coefficient_count());
+        let executor = self.executor;
+        let stripes_per_job = executor.get_job_length(stripes.len(), 1);
+        let primes_per_job = executor.get_job_length(layout.prime_count, 1);
         for block_index in 0..layout.block_count {
-            for (stripe_index, digits) in stripes.clone().zip(digits.chunks_mut(layout.prime_count))
-            {
-                let read_slot = |slot_index, segment: &mut Segment| {
-                    self.read_segment(
-                        layout.get_run_index(block_index, slot_index),
-                        stripe_index,
-                        segment,
-                    );
-                };
-                encoder.write_digits(read_slot, digits);
-            }
-            for &prime in layout.primes() {
-                mask.write_block(block_index, prime, &mut residues);
-                let inputs = residues.as_chunks_mut().0[stripes.clone()]
-                    .iter_mut()
-                    .zip(digits.chunks(layout.prime_count));
-                for ((tile, digits), stripe) in
-                    inputs.zip(tiles.chunks_mut(layout.tiles_per_stripe()))
+            let jobs = (stripes.clone().step_by(stripes_per_job))
+                .zip(digits.chunks_mut(stripes_per_job * layout.prime_count));
+            executor.run_jobs(jobs, |(first_index, digits)| {
+                for (stripe_index, digits) in
+                    (first_index..).zip(digits.chunks_mut(layout.prime_count))
                 {
-                    encoder.add_digits(prime, digits, tile);
-                    dispatch!(|_simd| pack_tile(
-                        tile,
-                        &mut stripe[prime.index * layout.block_count + block_index]
-                    ));
+                    let read_slot = |slot_index, segment: &mut Segment| {
+                        self.read_segment(
+                            layout.get_run_index(block_index, slot_index),
+                            stripe_index,
+                            segment,
+                        );
+                    };
+                    encoder.write_digits(read_slot, digits);
                 }
+            });
+            // The block's tiles, by prime and then by stripe.
+            let mut outputs = Vec::from_iter(
+                (layout.primes().iter()).map(|prime| (*prime, Vec::with_capacity(stripes.len()))),
+            );
+            for (index, blocks) in tiles.chunks_mut(layout.block_count).enumerate() {
+                outputs[index % layout.prime_count]
+                    .1
+                    .push(&mut blocks[block_index]);
             }
+            executor.run_jobs(outputs.chunks_mut(primes_per_job), |outputs| {
+                let mut residues = Buffer::new(layout.degree.coefficient_count());
+                for (prime, outputs) in outputs {
+                    mask.write_block(block_index, *prime, &mut residues);
+                    let inputs = residues.as_chunks_mut().0[stripes.clone()]
+                        .iter_mut()
+                        .zip(digits.chunks(layout.prime_count));
+                    for ((tile, digits), output) in inputs.zip(outputs) {
+                        encoder.add_digits(*prime, digits, tile);
+                        dispatch!(|_simd| pack_tile(tile, output));
+                    }
+                }
+            });
         }
     }
 
     fn write_syndromes(&self, bytes: &mut [u8]) {
         let length = self.round.layout.syndrome_length;
-        for ((run, pads), bytes) in self
-            .runs
-            .iter()
-            .zip(self.total.pads.chunks(length))
-            .zip(bytes.chunks_mut(compute_encoded_size(length)))
-        {
+        let jobs = (self.runs.iter().zip(self.total.pads.chunks(length)))
+            .zip(bytes.chunks_mut(compute_encoded_size(length)));
+        self.executor.run_jobs(jobs, |((run, pads), bytes)| {
             let mut symbols = compute_syndrome(run, length);
             add_symbols(&mut symbols, pads);
             encode_symbols(&symbols, bytes);
-        }
+        });
     }
 }

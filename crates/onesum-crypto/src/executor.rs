@@ -4,6 +4,9 @@ use std::num::NonZeroUsize;
 use std::sync::{Mutex, PoisonError};
 use std::thread;
 
+use crate::layout::Layout;
+use crate::simd::Backend;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Executor {
     CurrentThread,
@@ -21,6 +24,14 @@ pub(crate) enum Executor {
 const MAX_JOB_COUNT: usize = 32;
 
 impl Executor {
+    /// Returns a device's executor, with fewer threads if starting them would outweigh their work.
+    pub fn for_device(layout: &Layout, thread_count: NonZeroUsize) -> Self {
+        const VALUES_PER_THREAD: usize = 8192;
+
+        let useful_count = NonZeroUsize::MIN.saturating_add(layout.dimension() / VALUES_PER_THREAD);
+        Self::ScopedThreads(thread_count.min(useful_count))
+    }
+
     /// Divides work into at most `job_count` jobs, which is at least 1. Each thread that a job wakes
     /// then spins, so recurring work takes no more threads than its latency needs.
     #[cfg_attr(not(feature = "parallel"), expect(unused_variables))]
@@ -85,9 +96,11 @@ fn run_on_threads<J: Send, R: Send>(
             *result = Some(run_job(job));
         }
     };
+    let backend = Backend::get_current();
     thread::scope(|scope| {
         for _ in 1..thread_count {
-            let _ = thread::Builder::new().spawn_scoped(scope, drain_queue);
+            let _ =
+                thread::Builder::new().spawn_scoped(scope, move || backend.run_scoped(drain_queue));
         }
         drain_queue();
     });

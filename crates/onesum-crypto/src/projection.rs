@@ -4,6 +4,7 @@
 //! group of four matrix rows. Patterns index memory, and secrets never do.
 
 use crate::buffer::Buffer;
+use crate::executor::Executor;
 use crate::keystream::Keystream;
 use crate::packing::Segment;
 use crate::simd::dispatch;
@@ -25,9 +26,10 @@ pub(crate) type MatrixStripe = [[u8; TILE_LENGTH]; GROUP_COUNT];
 /// For each band it adds each column to the bucket of its entries, and then combines the buckets.
 /// That takes one addition for five entries, and no multiplication. See journal/projection.md.
 pub(crate) fn write_projections(
+    executor: Executor,
     stripe_count: usize,
     mut matrix: Keystream,
-    read_segment: &dyn Fn(usize, usize, &mut Segment),
+    read_segment: &(dyn Fn(usize, usize, &mut Segment) + Sync),
     projections: &mut [Projection],
 ) {
     let mut stripes = vec![[[0; TILE_LENGTH]; BAND_COUNT]; stripe_count];
@@ -36,20 +38,32 @@ pub(crate) fn write_projections(
         matrix.fill(&mut patterns);
         dispatch!(|_simd| convert_patterns(&patterns, indices));
     }
-    let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(stripe_count);
-    let mut buckets = Buffer::<[Buckets; BANDS_PER_PASS]>::new(1);
-    let mut segment = [0; TILE_LENGTH];
-    for (batch_index, projections) in projections.chunks_mut(LANE_COUNT).enumerate() {
-        for (stripe_index, columns) in columns.iter_mut().enumerate() {
-            for lane in 0..projections.len() {
-                read_segment(batch_index * LANE_COUNT + lane, stripe_index, &mut segment);
-                for (column, value) in columns.iter_mut().zip(&segment) {
-                    column[lane] = *value;
+    let job_length = executor
+        .get_job_length(projections.len(), 1)
+        .next_multiple_of(LANE_COUNT);
+    let jobs = (0..)
+        .step_by(job_length)
+        .zip(projections.chunks_mut(job_length));
+    executor.run_jobs(jobs, |(first_index, projections)| {
+        let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(stripe_count);
+        let mut buckets = Buffer::<[Buckets; BANDS_PER_PASS]>::new(1);
+        let mut segment = [0; TILE_LENGTH];
+        for (batch_index, projections) in projections.chunks_mut(LANE_COUNT).enumerate() {
+            for (stripe_index, columns) in columns.iter_mut().enumerate() {
+                for lane in 0..projections.len() {
+                    read_segment(
+                        first_index + batch_index * LANE_COUNT + lane,
+                        stripe_index,
+                        &mut segment,
+                    );
+                    for (column, value) in columns.iter_mut().zip(&segment) {
+                        column[lane] = *value;
+                    }
                 }
             }
+            dispatch!(|_simd| project_columns(&stripes, &columns, &mut buckets[0], projections));
         }
-        dispatch!(|_simd| project_columns(&stripes, &columns, &mut buckets[0], projections));
-    }
+    });
 }
 
 /// Message rows that are projected together: one cache line of a column.

@@ -63,7 +63,7 @@ pub(crate) fn run_prover(
     observe_step: &mut dyn FnMut(Step),
 ) -> (Proof, Choice) {
     let (id, update) = (&attempt.id, attempt.update);
-    let (layout, table) = (&id.round.layout, update.table);
+    let (layout, table, executor) = (&id.round.layout, update.table, update.executor);
     let mut randomness = attempt.expand_private_seed("onesum v3 proof randomness");
     let shares = Vec::from_iter(
         (attempt.seeds.iter().enumerate()).map(|(index, seed)| Share::new(id, index, seed)),
@@ -83,8 +83,14 @@ pub(crate) fn run_prover(
     let mut is_sendable = write_gaps(&groups, &mut entries);
     observe_step(Step::Gaps(&mut entries));
     let range_pads = sample_range_pads(&mut randomness, layout.row_length);
-    let (mut rows, mut points) =
-        commit_auxiliary_rows(table, &groups, &entries, &range_pads, &mut randomness);
+    let (mut rows, mut points) = commit_auxiliary_rows(
+        executor,
+        table,
+        &groups,
+        &entries,
+        &range_pads,
+        &mut randomness,
+    );
     observe_step(Step::AuxiliaryRows {
         rows: &mut rows,
         points: &mut points,
@@ -104,7 +110,7 @@ pub(crate) fn run_prover(
     is_sendable &= write_range_values(&challenges, &entries, &range_pads, &mut proof.range_values);
     declassify(bytes_of_mut(&mut proof.range_values));
     write_masked_integers(&challenges, &shares, &entries, &mut proof);
-    write_shares(&challenges, &columns, &shares, &mut proof);
+    write_shares(executor, &challenges, &columns, &shares, &mut proof);
     observe_step(Step::LinkValues(&mut proof));
 
     let weights = FingerprintWeights::derive(&proof, &challenges);
@@ -135,6 +141,7 @@ pub(crate) fn run_prover(
         check_matrix.as_ref(),
     );
     prove_claim(
+        executor,
         table,
         &claim,
         rows,
@@ -188,6 +195,7 @@ fn compute_words(
         Buffer::<Projection>::new(layout.projected_run_count()),
     );
     write_projections(
+        message.executor,
         layout.stripe_count(),
         matrices.open_projection_matrix(),
         &|run_index, stripe_index, segment| message.read_segment(run_index, stripe_index, segment),
@@ -197,9 +205,14 @@ fn compute_words(
     for (run_index, projection) in projections.iter().enumerate() {
         let entries = &mut entries[words.locate_run(run_index)..];
         entries[..PROJECTION_LENGTH].copy_from_slice(projection);
-        if let Some((matrix, run)) = check_matrix.zip(message.runs.get(run_index)) {
-            entries[words.check_offset..][..CHECK_WORD_COUNT]
-                .copy_from_slice(&matrix.project_run(run));
+    }
+    if let Some(matrix) = check_matrix {
+        let mut check_words = Buffer::new(message.runs.len());
+        let jobs = message.runs.iter().zip(check_words.iter_mut());
+        (message.executor).run_jobs(jobs, |(run, words)| *words = matrix.project_run(run));
+        for (run_index, check_words) in check_words.iter().enumerate() {
+            entries[words.locate_run(run_index) + words.check_offset..][..CHECK_WORD_COUNT]
+                .copy_from_slice(check_words);
         }
     }
     entries
@@ -231,6 +244,7 @@ pub(crate) fn write_gaps(groups: &[WordGroup], entries: &mut [i64]) -> Choice {
 
 /// Returns the word rows and the rows of range pads, each with its blinding last, and their commitments.
 fn commit_auxiliary_rows(
+    executor: Executor,
     table: &CommitmentTable,
     groups: &[WordGroup],
     entries: &[i64],
@@ -242,20 +256,16 @@ fn commit_auxiliary_rows(
         .iter()
         .map(|group| group.threshold)
         .fold(0, u128::max);
-    let word_points = table.columns.multiply_integer_rows(
-        Executor::CurrentThread,
-        entries,
-        max_threshold.isqrt(),
-    );
+    let word_points = table
+        .columns
+        .multiply_integer_rows(executor, entries, max_threshold.isqrt());
     let mut points = Buffer::new(word_points.len() + range_pads.len() / row_length);
     points[..word_points.len()].copy_from_slice(&word_points);
     for (point, pads) in points[word_points.len()..]
         .iter_mut()
         .zip(range_pads[..RANGE_COUNT].chunks(row_length))
     {
-        *point = table
-            .columns
-            .multiply_scalars(Executor::CurrentThread, pads);
+        *point = table.columns.multiply_scalars(executor, pads);
     }
     let blindings = sample_row(randomness, points.len());
     table.blinding_base.add_products(&mut points, &blindings);
@@ -311,13 +321,19 @@ fn write_masked_integers(
 }
 
 /// Writes `t_j` and `s_j`.
-fn write_shares(challenges: &Challenges, columns: &Columns, shares: &[Share], proof: &mut Proof) {
+fn write_shares(
+    executor: Executor,
+    challenges: &Challenges,
+    columns: &Columns,
+    shares: &[Share],
+    proof: &mut Proof,
+) {
     let round = proof.id.round;
     let (layout, combinations) = (&round.layout, challenges.matrices.sample_combinations());
     let keys = Vec::from_iter(shares.iter().map(|share| &*share.key));
     proof
         .link_shares
-        .copy_from_slice(&project_masks(&round, columns, &keys));
+        .copy_from_slice(&project_masks(executor, &round, columns, &keys));
     proof.syndrome_shares.clear();
     for (share, residues) in shares
         .iter()
@@ -345,5 +361,7 @@ fn fold_update(update: &CommittedUpdate, blindings: &[Words], weights: &[u128]) 
             )
         }))
     };
-    (0..layout.rows_per_run()).map(fold_rows).collect()
+    update
+        .executor
+        .run_jobs(0..layout.rows_per_run(), fold_rows)
 }

@@ -3,12 +3,14 @@
 
 use curve25519_dalek::Scalar;
 
+use crate::buffer::Buffer;
 use crate::claim::Claim;
 use crate::constant_time::declassify;
 use crate::executor::Executor;
 use crate::group::encode_points;
 use crate::group::scalars::{
-    Row, Words, add_multiple, multiply_rows, sample_row, subtract_words, to_scalar, to_words,
+    Row, Words, add_multiple, add_words, multiply_rows, sample_row, subtract_words, to_scalar,
+    to_words,
 };
 use crate::keystream::Keystream;
 use crate::proof::Proof;
@@ -53,6 +55,7 @@ impl Term {
 ///
 /// Each of `rows` ends with its blinding. `pad_blinding` is that of the commitment to the pad.
 pub(crate) fn prove_claim(
+    executor: Executor,
     table: &CommitmentTable,
     claim: &Claim,
     rows: Vec<Row>,
@@ -61,30 +64,38 @@ pub(crate) fn prove_claim(
     proof: &mut Proof,
 ) {
     let (row_length, mut transcript) = (table.layout.row_length, claim.transcript.clone());
-    let mut terms = Vec::from_iter((rows.into_iter().zip(&claim.rows)).map(|(row, part)| Term {
+    let mut terms = executor.run_jobs(rows.into_iter().zip(&claim.rows), |(row, part)| Term {
         row,
         coefficients: claim.expand_coefficients(part),
         norm_weight: part.norm_weight,
-    }));
+    });
     // The blinding of the commitment to the claim's current value.
     let mut blinding = claim.pad_weight * pad_blinding;
     for commitments in &mut proof.step_commitments {
         terms.resize_with(terms.len().next_multiple_of(2), || {
             Term::create_zero(row_length + 1)
         });
-        let mut cubic = [Scalar::ZERO; 3];
-        for [start, slope] in terms.as_chunks_mut().0 {
+        let mut cubics = Buffer::<[Words; 3]>::new(terms.len() / 2);
+        let pairs = terms.as_chunks_mut().0.iter_mut();
+        executor.run_jobs(pairs.zip(cubics.iter_mut()), |([start, slope], cubic)| {
             slope.subtract_term(start);
-            add_cubic(claim, start, slope, &mut cubic);
-        }
+            *cubic = compute_cubic(claim, start, slope).map(to_words);
+        });
+        let cubic = [0, 1, 2].map(|index| {
+            to_scalar(
+                cubics
+                    .iter()
+                    .map(|cubic| cubic[index])
+                    .fold([0; 4], add_words),
+            )
+        });
         let blindings = sample_row(randomness, 3);
         *commitments = table.commit_values(cubic, &blindings);
         let challenge = transcript.draw_challenge(commitments);
         blinding = challenge * blinding
             + multiply_rows(&compute_step_weights(challenge).map(to_words), &blindings);
-        for [start, slope] in terms.as_chunks_mut().0 {
-            start.add_multiple(slope, challenge);
-        }
+        let pairs = terms.as_chunks_mut().0.iter_mut();
+        executor.run_jobs(pairs, |[start, slope]| start.add_multiple(slope, challenge));
         terms = terms.into_iter().step_by(2).collect();
     }
 
@@ -95,7 +106,7 @@ pub(crate) fn prove_claim(
     );
     let mut mask_point = [table
         .columns
-        .multiply_scalars(Executor::CurrentThread, &mask[..row_length])];
+        .multiply_scalars(executor, &mask[..row_length])];
     table
         .blinding_base
         .add_products(&mut mask_point, &mask[row_length..]);
@@ -128,12 +139,15 @@ pub(crate) fn compute_step_weights(challenge: Scalar) -> [Scalar; 3] {
     ]
 }
 
-/// Adds the coefficients of degrees 0, 2 and 3 of `mu * Q(z) + <c, z>` at `start + t * slope`.
-fn add_cubic(claim: &Claim, start: &Term, slope: &Term, cubic: &mut [Scalar; 3]) {
-    cubic[0] += multiply_rows(&start.coefficients, &start.row);
-    cubic[1] += multiply_rows(&slope.coefficients, &slope.row);
+/// Returns the coefficients of degrees 0, 2 and 3 of `mu * Q(z) + <c, z>` at `start + t * slope`.
+fn compute_cubic(claim: &Claim, start: &Term, slope: &Term) -> [Scalar; 3] {
+    let mut cubic = [
+        multiply_rows(&start.coefficients, &start.row),
+        multiply_rows(&slope.coefficients, &slope.row),
+        Scalar::ZERO,
+    ];
     if [start.norm_weight, slope.norm_weight] == [Scalar::ZERO; 2] {
-        return;
+        return cubic;
     }
     let (cross_term, leading) = (
         claim.multiply_weighted(&start.row, &slope.row),
@@ -142,4 +156,5 @@ fn add_cubic(claim: &Claim, start: &Term, slope: &Term, cubic: &mut [Scalar; 3])
     cubic[0] += start.norm_weight * claim.multiply_weighted(&start.row, &start.row);
     cubic[1] += start.norm_weight * leading + slope.norm_weight * (cross_term + cross_term);
     cubic[2] += slope.norm_weight * leading;
+    cubic
 }

@@ -121,6 +121,7 @@ pub fn commit_unchecked<'a>(table: &'a CommitmentTable, values: &'a [i32]) -> Co
     let wide =
         CommittedUpdate::from_runs(Executor::CurrentThread, &wide_table, runs.clone(), &[0; 32]);
     CommittedUpdate {
+        executor: Executor::CurrentThread,
         table,
         runs,
         points: wide.points,

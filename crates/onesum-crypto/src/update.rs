@@ -40,8 +40,15 @@ pub struct CommitmentTable {
 impl CommitmentTable {
     /// Returns the table from a cache of this process's recent layouts.
     pub fn get_shared(layout: &Layout) -> Arc<Self> {
+        Self::get_shared_with_threads(layout, NonZeroUsize::MIN)
+    }
+
+    /// Like [`Self::get_shared`]. It builds a missing table on up to `thread_count` threads.
+    pub fn get_shared_with_threads(layout: &Layout, thread_count: NonZeroUsize) -> Arc<Self> {
         static TABLES: Cache<Layout, Arc<CommitmentTable>> = Cache::new(4);
-        TABLES.get_or_compute(*layout, || Arc::new(Self::new(layout)))
+        TABLES.get_or_compute(*layout, || {
+            Arc::new(Self::with_threads(layout, thread_count))
+        })
     }
 
     /// The layout that the table serves.
@@ -51,6 +58,11 @@ impl CommitmentTable {
 
     /// Builds the table. It takes 6 MB for 2,000,000 int32 values.
     pub fn new(layout: &Layout) -> Self {
+        Self::with_threads(layout, NonZeroUsize::MIN)
+    }
+
+    /// Like [`Self::new`], on up to `thread_count` threads that end with the call.
+    pub fn with_threads(layout: &Layout, thread_count: NonZeroUsize) -> Self {
         let slot_count = layout.runs_per_packed_run().min(layout.run_count());
         // A value plus its offset has one more bit than the value.
         let sum_bits = layout.shape.value_bits + 1;
@@ -68,7 +80,7 @@ impl CommitmentTable {
             let slot_exponent = slot_index * layout.commitment_slot_bits();
             (0..digit_count).map(move |digit_index| slot_exponent + digit_index * digit_bits)
         }));
-        let executor = Executor::CurrentThread;
+        let executor = Executor::for_device(layout, thread_count);
         Self {
             layout: *layout,
             digit_count: digit_count as usize,
@@ -110,7 +122,7 @@ impl CommitmentTable {
         runs: &[&[i32]],
         randomness: &[u8; 32],
     ) -> Buffer<Point> {
-        const ROWS_PER_JOB: usize = 16;
+        const ROWS_PER_JOB: usize = 8;
 
         let row_count = self.layout.row_count();
         let mut offsets = Buffer::<i32>::new(self.addends.len() / self.digit_count);
@@ -171,6 +183,8 @@ impl CommitmentTable {
 #[derive(Clone)]
 pub struct CommittedUpdate<'a> {
     pub(crate) table: &'a CommitmentTable,
+    /// It also masks and proves each attempt.
+    pub(crate) executor: Executor,
     pub(crate) runs: Vec<&'a [i32]>,
     pub(crate) points: Buffer<Point>,
     /// For each packed run.
@@ -189,7 +203,8 @@ impl<'a> CommittedUpdate<'a> {
         Self::with_threads(table, values, scalars, randomness, NonZeroUsize::MIN)
     }
 
-    /// Like [`Self::new`], on `thread_count` threads that end with the call.
+    /// Like [`Self::new`]. This call and each attempt then use up to `thread_count` threads, which end
+    /// with their call.
     pub fn with_threads(
         table: &'a CommitmentTable,
         values: &'a [i32],
@@ -199,7 +214,7 @@ impl<'a> CommittedUpdate<'a> {
     ) -> Result<Self, UpdateError> {
         let runs = split_update(&table.layout, values, scalars)?;
         Ok(Self::from_runs(
-            Executor::ScopedThreads(thread_count),
+            Executor::for_device(&table.layout, thread_count),
             table,
             runs,
             randomness,
@@ -244,22 +259,23 @@ impl<'a> CommittedUpdate<'a> {
         runs: Vec<&'a [i32]>,
         randomness: &[u8; 32],
     ) -> Self {
-        let hash_runs = |runs: &[&[i32]]| {
+        let hash_runs = |(runs, digest): (&[&[i32]], &mut [u8; 32])| {
             let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("onesum v3 update"));
             for run in runs {
                 hasher
                     .update(&(run.len() as u64).to_le_bytes())
                     .update(bytemuck::cast_slice(run));
             }
-            hasher.finalize().into()
+            *digest = hasher.finalize().into();
         };
+        let packed_runs = runs.chunks(table.layout.runs_per_packed_run());
+        let mut digests = Buffer::new(packed_runs.len());
+        executor.run_jobs(packed_runs.zip(digests.iter_mut()), hash_runs);
         Self {
             table,
+            executor,
             points: table.commit_runs(executor, &runs, randomness),
-            digests: collect_buffer(
-                runs.chunks(table.layout.runs_per_packed_run())
-                    .map(hash_runs),
-            ),
+            digests,
             runs,
         }
     }
@@ -284,11 +300,22 @@ impl Layout {
     ///
     /// `rounding_key` must be secret.
     pub fn clip_runs(&self, values: &mut [i32], rounding_key: &[u8; 32]) {
-        for (run_index, run) in (0_u64..).zip(values.chunks_mut(self.values_per_run)) {
+        self.clip_runs_with_threads(values, rounding_key, NonZeroUsize::MIN);
+    }
+
+    /// Like [`Self::clip_runs`], on up to `thread_count` threads that end with the call.
+    pub fn clip_runs_with_threads(
+        &self,
+        values: &mut [i32],
+        rounding_key: &[u8; 32],
+        thread_count: NonZeroUsize,
+    ) {
+        let runs = (0_u64..).zip(values.chunks_mut(self.values_per_run));
+        Executor::for_device(self, thread_count).run_jobs(runs, |(run_index, run)| {
             let parts = [&rounding_key[..], &run_index.to_le_bytes()];
             let run_key = Zeroizing::new(derive_digest("onesum v3 run clipping", &parts));
             clip_update(run, &[], self.run_bound, &run_key).expect("no value is exact");
-        }
+        });
     }
 }
 

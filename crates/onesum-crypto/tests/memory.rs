@@ -63,7 +63,7 @@ fn each_role_stays_within_its_memory() {
 
     // The device's figure includes the process's tables of twiddles, which the other roles then share.
     let (envelopes, proof, body) = run_within("a device", 48_000_000, || {
-        let table = CommitmentTable::new(&layout);
+        let table = CommitmentTable::with_threads(&layout, 4.try_into().unwrap());
         let update =
             CommittedUpdate::with_threads(&table, &values, &[], &[3; 32], 4.try_into().unwrap())
                 .unwrap();

@@ -37,7 +37,7 @@ pub fn prepare_submission(
     prepare_submission_with_threads(round, device, update, rng, NonZeroUsize::MIN)
 }
 
-/// [`prepare_submission`], with up to `thread_count` threads for the row commitments.
+/// [`prepare_submission`], with up to `thread_count` threads.
 pub fn prepare_submission_with_threads(
     round: &Round,
     device: &Device,
@@ -103,10 +103,11 @@ pub(crate) fn prepare_with(
         let copy = copy.insert(Zeroizing::new(values.to_vec()));
         is_clipped |= clip_update(copy, update.exact_ranges(), norm_bound, &randomness)?;
     } else if task.parameters().value_type != ValueType::Integers {
-        (task.layout()).clip_runs(copy.insert(Zeroizing::new(values.to_vec())), &randomness);
+        let copy = copy.insert(Zeroizing::new(values.to_vec()));
+        (task.layout()).clip_runs_with_threads(copy, &randomness, thread_count);
     }
     let values = copy.as_deref().map_or(values, Vec::as_slice);
-    let table = CommitmentTable::get_shared(task.layout());
+    let table = CommitmentTable::get_shared_with_threads(task.layout(), thread_count);
     let committed =
         CommittedUpdate::with_threads(&table, values, scalars, &randomness, thread_count)?;
     let mut body = vec![0; round.upload_size()];

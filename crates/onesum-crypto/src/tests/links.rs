@@ -112,6 +112,7 @@ fn a_key_that_differs_from_the_seeds_fails_the_link_or_a_link_share() {
             Step::Secrets { total, .. } => total.key[0] += 1,
             Step::LinkValues(proof) if adjusts_share => {
                 let offsets = project_masks(
+                    crate::executor::Executor::CurrentThread,
                     &fixture.round,
                     &Columns::new(layout, &Challenges::derive(proof)),
                     &[&key_offset],

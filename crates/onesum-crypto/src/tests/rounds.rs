@@ -203,6 +203,7 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
             );
             BodyGenerator {
                 round,
+                executor: Executor::CurrentThread,
                 runs: &slices,
                 total: total.clone(),
                 noise,
