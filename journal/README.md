@@ -117,6 +117,7 @@ Read these first. They explain most of the design.
 - [operator-scripts](operator-scripts.md): Operators' actions in the deterministic simulation
 - [overload](overload.md): Uploads under other traffic, within one memory budget
 - [parallel-finalization](parallel-finalization.md): Unmasking and verifying on all cores
+- [permit-delivery](permit-delivery.md): One visit to each host
 - [phone-job](phone-job.md): A phone's whole job
 - [pinned-genesis](pinned-genesis.md): Pinning the genesis
 - [policies](policies.md): Policies

@@ -24,4 +24,7 @@ Servers and commands ignore the pin, so that `onesum recover` can read a second 
 
 A repeated genesis had no nonce, so two copies that both repeated it got one cluster id. It now has one.
 
-An enrolment server cannot see which trust file an app has. An operator who ships the file before the pin keeps the old exposure.
+## A file that is shipped too early
+
+An enrolment server cannot see which trust file an app has, so an app with the unpinned file got credentials and accepted either installation. The request could have named the pin,
+but that changes a wire format, and the server has no pin to compare. `init` now writes a pin of zeros, which no link has. The early file accepts nothing, and its error names the command.

@@ -15,6 +15,10 @@ A policy is ordered by its link before its version, or removed owners could outr
 
 **A retired key keeps its earlier rounds.** Dropping it would void honest receipts. So a thief can still forge a receipt for a round before the retirement.
 
+Each retired key lists every task, so with 50 tasks eight keys fill half of the policy. The oldest then lost their lists, and their receipts stopped verifying, also in retained rounds after a day with several thefts.
+Dropping only expired rounds does not bound the size, since paused and ended tasks keep theirs, and refusing a retirement would keep a stolen key in force.
+An empty list now stands for the next one. No honest receipt fails. The cost is that the thief of such an old key can forge receipts up to that later retirement.
+
 ## Revocation
 
 A launcher or store verifies a chain from its own anchor, and keeps the union of all revocations. The command sends the signed policy before it asks the log or the ledger, which the thief can obstruct.

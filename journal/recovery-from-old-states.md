@@ -21,6 +21,9 @@ after its use, and a later one replaces it. That second property also stranded a
 The host already recorded its highest `recovery_count`. It now records the proposals, and that record is the consent to *follow* a log. The permit remains the
 consent to *sign*. The cost is one `onesum permit` for a host that was absent, or that was restored from before the recovery.
 
+A replica that the recovered roster lacked was exempt at first, since a new replica must adopt a state before it can enter the roster. But a copy's roster also lacks each replica that the original has added since,
+so the copy could take it. The exemption is gone, and `replace-replica` and `add-replicas` write the current recovery into the new host's record.
+
 ## A store that does not answer
 
 A change of the cluster map succeeds with one store, so no quorum of stores proves that the ledger's map is the latest. Without a ledger mark, `recover`

@@ -11,7 +11,11 @@ In a trial, etcd's leader was on a host with a round trip of 200 ms, and phones 
 | **An aggregator that is near a majority of members, and far from the leader** | Two such aggregators are near each other, so they agree |
 
 Each aggregator asks every member for its status every 5 s, and keeps the fastest of three replies. A leader is slow from 50 ms, and from four times the
-latency of a majority. A second probe, 1 s later, must agree. A leader with a fast link and a slow disk is not detected.
+latency of a majority. A second probe, 1 s later, must agree.
+
+A slow disk does not show in that status. A linearizable read waits for the leader's syncs at every member alike, so it cannot show whether another disk is faster.
+etcd's own histogram of syncs can. A scrape has about 120 kB, so an aggregator scrapes only for 30 s after a read that took 20 ms more than its round trip.
+The mean sync between two scrapes is added to each member's latency, and the rule stays the same.
 
 ## A far aggregator
 

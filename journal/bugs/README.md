@@ -6,6 +6,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 
 - [abandon-replaces-migrated-task](abandon-replaces-migrated-task.md): Abandoning the rounds of a restored ledger replaced the task
 - [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
+- [abort-remedy-names-no-task](abort-remedy-names-no-task.md): The remedy for lost checkpoints named no task
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
 - [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
@@ -308,6 +309,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
 - [repeated-replica-url-counts-twice](repeated-replica-url-counts-twice.md): A replica that was listed twice counted twice
 - [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
+- [repeated-update-skips-restart](repeated-update-skips-restart.md): A repeated update of addresses restarted no aggregator
 - [replaced-directory-stays-unwritable](replaced-directory-stays-unwritable.md): A replaced blob directory stayed unwritable
 - [replaced-spill-disk-stays-unready](replaced-spill-disk-stays-unready.md): A node stayed unready after its broken spill disk was replaced
 - [replaced-values-report-saved](replaced-values-report-saved.md): A rerun from stored values did not learn that zero was sent
@@ -329,6 +331,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restore-skips-corrupt-blob](restore-skips-corrupt-blob.md): `backup` and `restore` kept corrupt copies
 - [restore-undoes-refusal](restore-undoes-refusal.md): A restore turned a final refusal into a receipt
 - [restore-with-other-config-ignores-removal](restore-with-other-config-ignores-removal.md): `restore` with another aggregator's config ignored the backup's removal of a store
+- [restored-etcd-awaits-cluster](restored-etcd-awaits-cluster.md): etcd did not start from backups that followed `replace-host`
 - [restored-phone-cannot-renew-budget](restored-phone-cannot-renew-budget.md): A restored phone could not renew its privacy budget
 - [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
 - [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file
@@ -376,6 +379,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [spent-privacy-ignores-exact-rounds](spent-privacy-ignores-exact-rounds.md): A device reported perfect privacy after a round without noise
 - [sqlite-snapshot-is-shadowed](sqlite-snapshot-is-shadowed.md): The documented SQLite restore adopted an empty ledger
 - [stale-disk-marker-aborts-round](stale-disk-marker-aborts-round.md): A node that missed a disk change counted checkpoints on the mount point
+- [stale-empty-ledger-status](stale-empty-ledger-status.md): `recover --backup` was refused for the ledger that it had just restored
 - [stale-reinstatement-undoes-revocation](stale-reinstatement-undoes-revocation.md): An earlier `revoke --undo` cancelled a later revocation
 - [stale-url-hides-new-epoch](stale-url-hides-new-epoch.md): In a recovered task, one bad URL ended a trainer at its start
 - [stalled-finalizer-keeps-duty](stalled-finalizer-keeps-duty.md): A stalled finalizer kept its duty

@@ -470,10 +470,17 @@ class Deployment:
 
     # Rounds
 
+    def pin_genesis(self):
+        """Separate hosts need this once, before any client runs."""
+        if tomllib.loads(self.trust_path.read_text()).get("genesis_digest") == 64 * "0":
+            self.run("pin-genesis", self.directory, *(f"--url={url}" for url in self.urls))
+
     def create_client(self):
+        self.pin_genesis()
         return onesum.Client(self.trust_path, self.urls, retry_timeout=TIMEOUT_SECONDS)
 
     def enroll_devices(self, count):
+        self.pin_genesis()
         return onesum.Enroller(self.directory).enroll_devices(count, self.root / "devices")
 
     def submit_updates(self, devices, updates, round_number, model=None):
@@ -500,11 +507,6 @@ class Deployment:
     def add_members(self, cohort, member_count, model=None):
         first_index = len(cohort.device_ids)
         if missing_count := max(0, first_index + member_count - len(self.devices)):
-            if (
-                len(self.host_directories) > 1
-                and "genesis_digest" not in self.trust_path.read_text()
-            ):
-                self.run("pin-genesis", self.directory, *(f"--url={url}" for url in self.urls))
             self.devices += self.enroll_devices(missing_count)
         devices = self.devices[first_index:][:member_count]
         generator = np.random.default_rng([cohort.round_number, first_index])

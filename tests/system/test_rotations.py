@@ -1,46 +1,52 @@
 """Separate hosts change every key during one round, for devices that hold only their first trust file."""
 
-import json
 import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from deployment import BINARY
-from supervised import SupervisedDeployment
+import onesum
+import pytest
 
-HOST_ROLES = 3 * [["aggregator", "store", "etcd"]] + 4 * [["enclave"]] + [["enrolment"]]
-HOSTS = "".join(
-    f'[[host]]\nname = "h{index}"\naddress = "127.12.1.{index + 1}"\nroles = {json.dumps(roles)}\n'
-    for index, roles in enumerate(HOST_ROLES)
-)
+from deployment import BINARY
+from supervised import SERVER_ROLES, SupervisedDeployment, format_hosts
+
+HOSTS = format_hosts(3 * [SERVER_ROLES] + 6 * [["enclave"]] + [["enrolment"]], "127.12.1")
 ARRIVAL_INTERVAL_SECONDS = 0.2
+# The backups of the authority's directory and of the ledger, which follow a change of the roster.
+BACKUP_STEP_COUNT = 2
 
 
 def change_every_key(deployment):
+    with deployment.count_commands("replace the enrolment servers' key", BACKUP_STEP_COUNT):
+        output = deployment.run_change("delegate-enrolment")
+        deployment.run_change("delegate-enrolment", "--retire")
     # An administrator must see each key that the permit lets issue credentials.
-    output = deployment.run_change("delegate-enrolment")
     assert re.search(r"servers' keys:(\n  [0-9a-f]{64}, until Unix time \d+){2}\n", output), output
-    deployment.run_change("rotate-owner-keys")
+    with deployment.count_commands("rotate the owner keys", BACKUP_STEP_COUNT):
+        deployment.run_change("rotate-owner-keys")
 
-    deployment.run_change("rotate-receipt-key")
-    deployment.run("rotate-receipt-key", deployment.directory, "--activate")
-    # An earlier update of this host was interrupted between its writes and the restart.
-    key_path = "h2/aggregator-2/receipt.key"
-    shutil.copy(deployment.directory / "hosts" / key_path, deployment.root / key_path)
-    assert deployment.deliver_files().count("restarted aggregator-") == 3
-    output = deployment.run("rotate-receipt-key", deployment.directory, "--activate", exit_code=1)
-    assert "if --activate has already run" in output
-    deployment.run_change("rotate-receipt-key", "--retire")
+    with deployment.count_commands("rotate the receipt key"):
+        deployment.run("rotate-receipt-key", deployment.directory)
+        deployment.run("rotate-receipt-key", deployment.directory, "--activate")
+        # An earlier update of this host was interrupted between its writes and the restart.
+        key_path = "h2/aggregator-2/receipt.key"
+        shutil.copy(deployment.directory / "hosts" / key_path, deployment.root / key_path)
+        assert deployment.deliver_files().count("restarted aggregator-") == 3
+        activation = ["rotate-receipt-key", deployment.directory, "--activate"]
+        assert "if --activate has already run" in deployment.run(*activation, exit_code=1)
+        deployment.run_change("rotate-receipt-key", "--retire")
 
     binary = shutil.copy(BINARY.with_name("onesum-enclave"), deployment.root / "new-enclave")
     binary.write_bytes(binary.read_bytes() + b"\0")
-    for options in [], ["--activate"], ["--retire"]:
-        deployment.run_change("upgrade-enclave", "--binary", binary, *options)
-        deployment.wait_until_healthy()
+    with deployment.count_commands("upgrade the enclave", BACKUP_STEP_COUNT):
+        for options in [], ["--activate"], ["--retire"]:
+            deployment.run_change("upgrade-enclave", "--binary", binary, *options)
+            deployment.wait_until_healthy()
 
-    # The command cannot expect an acknowledgement from the member that it has cut off.
-    assert "etcd-1 needs its new certificate" in deployment.run_change("revoke-node", "etcd-1")
+    with deployment.count_commands("revoke an etcd member"):
+        # The command cannot expect an acknowledgement from the member that it has cut off.
+        assert "etcd-1 needs its new certificate" in deployment.run_change("revoke-node", "etcd-1")
     deployment.wait_until_healthy()
 
 
@@ -60,3 +66,9 @@ def test_a_round_outlasts_the_rotations_of_separate_hosts(create_deployment):
             is_finished.set()
         arrivals.result()
     deployment.publish_round(cohort)
+
+    with deployment.count_commands("rotate the enrolment key", BACKUP_STEP_COUNT):
+        for options in [], ["--retire"]:
+            deployment.run_change("rotate-enrolment-key", *options)
+    with pytest.raises(onesum.CredentialError):
+        deployment.fill_round(1)

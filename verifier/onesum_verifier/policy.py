@@ -25,11 +25,13 @@ class SignedPolicy:
 
     def list_receipt_keys(self, task_id: bytes, round_number: int) -> list[bytes]:
         """Lists the keys whose receipts count in that round."""
-        return [
-            key
-            for key, last_rounds in self.receipt_keys
-            if last_rounds is None or round_number <= last_rounds.get(task_id, -1)
-        ]
+        keys: list[bytes] = []
+        shared_rounds: dict[bytes, int] = {}
+        for key, last_rounds in reversed(self.receipt_keys):
+            shared_rounds = last_rounds or shared_rounds
+            if last_rounds is None or round_number <= shared_rounds.get(task_id, -1):
+                keys.insert(0, key)
+        return keys
 
 
 def read_policy(reader: Reader) -> SignedPolicy:

@@ -61,10 +61,12 @@ pub enum AggregatorError {
         round: RoundNumber,
         first_round: RoundNumber,
     },
-    #[error(
-        "a checkpoint or certified batch of round {round} is unreadable ({reason}); restore a store that holds it or, if it is lost for good, run `onesum abort {round}`"
-    )]
+    #[error("a checkpoint or certified batch of round {round} is unreadable ({reason})")]
     CheckpointUnreadable { round: RoundNumber, reason: String },
+    #[error(
+        "{cause}; restore a store that holds it or, if it is lost for good, run `onesum abort {arguments}`"
+    )]
+    AwaitingAbort { cause: Box<Self>, arguments: String },
     #[error("too many files of old rounds are being downloaded")]
     TooManyOldDownloads,
     #[error("cannot hold the uploads in memory or in the spill file: {0}")]

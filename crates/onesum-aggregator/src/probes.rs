@@ -61,7 +61,7 @@ impl LedgerProbe {
                         leader_index,
                         successor_index,
                         ?result,
-                        "moved etcd's leader away from a slow link"
+                        "moved etcd's leader away from a slow link or disk"
                     );
                     None
                 }

@@ -81,7 +81,7 @@ pub use specs::{
     MAX_CATALOGUE_BYTES, find_pinned_schema, find_spec, get_task_name, select_task,
     verify_entry_reply, verify_schema_reply,
 };
-pub use task_options::{TaskOptions, TaskOptionsError, convert_selection_rate};
+pub use task_options::{TaskOptions, TaskOptionsError, check_schema_size, convert_selection_rate};
 pub use ticket::{
     PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
     prepare_upload_with_threads,

@@ -1,5 +1,6 @@
 //! Turns the options of a new or reshaped task into its spec.
 
+use onesum_protocol::catalogue::MAX_SCHEMA_BYTES;
 use onesum_protocol::{
     MIN_MEMBER_COUNT, PublicKey, RoundSettings, SELECT_ALL_PPM, TaskError, TaskSpec, ValueType,
 };
@@ -115,6 +116,7 @@ impl TaskOptions {
                 return Err(TaskOptionsError::SetBySchema);
             }
             Some(schema) => {
+                check_schema_size(schema)?;
                 spec.dimension = schema.dimension().try_into().unwrap_or(u32::MAX);
                 (spec.value_bits, spec.value_type) =
                     (schema.task_value_bits(), schema.value_type());
@@ -142,6 +144,14 @@ pub fn convert_selection_rate(rate: f64) -> Result<u32, TaskOptionsError> {
         .ok_or(TaskOptionsError::SelectionRate(rate))
 }
 
+/// Fails if no aggregator would deliver `schema` to devices.
+pub fn check_schema_size(schema: &Schema) -> Result<(), TaskOptionsError> {
+    match schema.to_compact_json().len() {
+        ..=MAX_SCHEMA_BYTES => Ok(()),
+        size => Err(TaskOptionsError::SchemaTooLarge(size)),
+    }
+}
+
 /// Why no request for a task was sent.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -150,6 +160,8 @@ pub enum TaskOptionsError {
     Task(#[from] TaskError),
     #[error(transparent)]
     Schema(#[from] SchemaError),
+    #[error("the schema has {0} bytes without white space; the limit is {MAX_SCHEMA_BYTES}")]
+    SchemaTooLarge(usize),
     #[error("selection_rate is {0}; expected 0.000001 to 1")]
     SelectionRate(f64),
     #[error(

@@ -27,8 +27,13 @@ impl Deployment {
             retry_timeout: Duration::ZERO,
             ..ClientOptions::default()
         };
+        let pinned_digest = get_pinned_digest(&self.trust);
+        let trust = Trust {
+            genesis_digest: pinned_digest,
+            ..self.trust.clone()
+        };
         let fetch = async {
-            Client::with_options(self.trust.clone(), urls, options)?
+            Client::with_options(trust, urls, options)?
                 .fetch_epochs()
                 .await
         };
@@ -37,22 +42,27 @@ impl Deployment {
             let reason = "the replicas have not signed the genesis; start every host first";
             ClusterError::InvalidOption(reason.to_owned())
         })?;
-        let digest = *(self.trust.genesis_digest).get_or_insert(genesis.link.digest());
+        let digest = pinned_digest.unwrap_or(genesis.link.digest());
+        self.trust.genesis_digest = Some(digest);
         let paths = [self.directory.join(layout::TRUST_FILE)];
         files::replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
         Ok(digest)
     }
 }
 
+fn get_pinned_digest(trust: &Trust) -> Option<Digest> {
+    (trust.genesis_digest).filter(|digest| *digest != Trust::UNPINNED_DIGEST)
+}
+
 /// Whether a copy of the hosts' directories could sign a second genesis that the trust file in `directory`
-/// accepts. On one host, no copy has a valid permit.
+/// cannot tell from the first. On one host, no copy has a valid permit.
 pub(crate) fn needs_genesis_pin(directory: &Path) -> Result<bool, ClusterError> {
     let path = (directory.join(layout::AUTHORITY_DIRECTORY)).join(layout::DEPLOYMENT_FILE);
     // A machine that only enrols devices may have the enrolment key alone.
     let spec: Option<DeploymentSpec> =
         path.exists().then(|| files::read_toml(&path)).transpose()?;
     Ok(spec.is_some_and(|spec| spec.topology.has_separate_hosts())
-        && files::read_trust(directory)?.genesis_digest.is_none())
+        && get_pinned_digest(&files::read_trust(directory)?).is_none())
 }
 
 /// Keeps the chain of `trust`, so that a recovery from an earlier state loses no roster and no policy.

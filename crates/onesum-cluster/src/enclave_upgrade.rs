@@ -1,18 +1,31 @@
 //! `onesum upgrade-enclave`.
 //!
 //! Devices accept the measurements of the chain's roster, and a launcher those of its host's trust file.
-//! Staging adds a binary to the roster, and only then to the trust files. Activation, which requires that,
-//! gives the replicas the binary for their next start. Retirement removes every other measurement.
-//! Each step can be repeated, and returns the paths that it wrote.
+//! Staging adds a binary to the roster, and only then to the deployment's trust file. A separate host gets the binary
+//! with its permit. Activation, which requires that, makes it the replicas' binary. Retirement removes every other
+//! measurement. Each step can be repeated, and returns the paths that it wrote.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use onesum_admin::ReplicaInspection;
-use onesum_launcher::{measure_binary, read_compatible_binary};
-use onesum_protocol::{Digest, Roster};
+use onesum_launcher::{
+    ACTIVATION_PATH, get_staged_path, read_compatible_binary, read_enclave_binary,
+};
+use onesum_protocol::{Digest, Roster, Trust};
+use onesum_quorum::ReplicaRecords;
+use onesum_state::ClusterAccess;
+use onesum_transport::build_client;
+use tokio::time::sleep;
 
 use crate::files::{Mode, replace_files};
+use crate::host_update::RESTART_TIMEOUT;
+use crate::ledger_connection::POLL_INTERVAL;
+use crate::replica_inspection::inspect_each_replica;
+use crate::topology::Placement;
 use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
+
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A change of the binaries that the roster accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,27 +37,44 @@ pub enum MeasurementChange {
 }
 
 impl Deployment {
-    /// Applies `change` for `binary` to the roster, and then to the trust files.
+    /// Applies `change` for `binary` to the roster, and then to the trust file.
     pub async fn change_measurements(
         &mut self,
         binary: &Path,
         change: MeasurementChange,
         options: &LinkOptions<'_>,
     ) -> Result<Vec<PathBuf>, ClusterError> {
-        let measurement = measure_binary(binary)?;
+        let contents = read_enclave_binary(binary)?;
+        let (measurement, mut trust) = (Digest::hash_bytes(&contents), self.trust.clone());
+        change.apply_to(&mut trust.measurements, measurement);
         let session = self.connect_replicas(options, &[]).await?;
-        if change == MeasurementChange::RetireOthers {
-            require_measurement(&session.admin.inspect_replicas().await?, measurement)?;
+        match change {
+            MeasurementChange::RetireOthers => {
+                require_measurement(&session.admin.inspect_replicas().await?, measurement)?;
+            }
+            MeasurementChange::Add if self.spec.topology.has_separate_hosts() => {
+                let staged_path = get_staged_path(layout::ENCLAVE_BINARY_FILE.as_ref());
+                for node in self.spec.topology.select_nodes(Role::Enclave) {
+                    self.write_binary(node, &staged_path, &contents, &trust)?;
+                }
+            }
+            MeasurementChange::Add => {}
         }
         let edit_roster =
             |roster: &mut Roster| change.apply_to(&mut roster.measurements, measurement);
         self.change_roster(&session, options, edit_roster).await?;
-        change.apply_to(&mut self.trust.measurements, measurement);
-        self.write_trust_files()
+        let paths = vec![self.directory.join(layout::TRUST_FILE)];
+        replace_files(&paths, trust.to_toml().as_bytes(), Mode::Secret)?;
+        self.trust = trust;
+        Ok(paths)
     }
 
-    /// Makes the staged `binary` that of every replica, after writing the trust files that list it.
-    pub fn activate_enclave_binary(&self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
+    /// Makes the staged `binary` that of every replica. While all replicas of separate hosts vote, it restarts those
+    /// that have the binary in turn. Each other replica gets it as a file, for its next update or start.
+    pub async fn activate_enclave_binary(
+        &self,
+        binary: &Path,
+    ) -> Result<Vec<PathBuf>, ClusterError> {
         self.require_current_release()?;
         let contents = read_compatible_binary(binary)?;
         let measurement = Digest::hash_bytes(&contents);
@@ -54,10 +84,33 @@ impl Deployment {
                 binary.display()
             )));
         }
-        let trust_paths = self.write_trust_files()?;
-        let paths = self.list_node_paths(Role::Enclave, layout::ENCLAVE_BINARY_FILE);
-        replace_files(&paths, &contents, Mode::Executable)?;
-        Ok([trust_paths, paths].concat())
+        let mut running_indexes = Vec::new();
+        if self.spec.topology.has_separate_hosts() {
+            let (access, _key_file) = self.configure_access()?;
+            running_indexes = restart_replicas(&access, measurement).await?;
+        }
+        let (mut paths, name) = (Vec::new(), layout::ENCLAVE_BINARY_FILE.as_ref());
+        for node in self.spec.topology.select_nodes(Role::Enclave) {
+            if !running_indexes.contains(&node.index) {
+                paths.push(self.write_binary(node, name, &contents, &self.trust)?);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Gives the host of `node` the `trust` that lists a binary, and then that binary. Returns the binary's path.
+    fn write_binary(
+        &self,
+        node: &Placement,
+        name: &Path,
+        contents: &[u8],
+        trust: &Trust,
+    ) -> Result<PathBuf, ClusterError> {
+        let trust_path = (node.host.resolve_directory(&self.directory)).join(layout::TRUST_FILE);
+        replace_files(&[trust_path], trust.to_toml().as_bytes(), Mode::Secret)?;
+        let path = node.resolve_directory(&self.directory).join(name);
+        replace_files(std::slice::from_ref(&path), contents, Mode::Executable)?;
+        Ok(path)
     }
 
     pub(crate) fn has_incompatible_enclave_binary(&self) -> bool {
@@ -78,6 +131,45 @@ impl MeasurementChange {
             Self::RetireOthers => *measurements = vec![measurement],
         }
     }
+}
+
+/// Restarts each replica that has staged the binary of `measurement`, one at a time and only while all vote.
+/// Returns the indexes of the replicas that run that binary.
+async fn restart_replicas(
+    access: &ClusterAccess,
+    measurement: Digest,
+) -> Result<Vec<usize>, ClusterError> {
+    let client = build_client(Some(&access.internal_tls))?;
+    let is_voter = |one: &Option<ReplicaRecords>| one.as_ref().is_some_and(|one| one.is_voter);
+    let runs_binary = |one: &Option<ReplicaRecords>| {
+        (one.as_ref()).is_some_and(|one| one.measurement == measurement)
+    };
+    let mut replicas = inspect_each_replica(access).await?;
+    for (index, url) in access.enclave_urls.iter().enumerate() {
+        if runs_binary(&replicas[index]) || !replicas.iter().all(is_voter) {
+            continue;
+        }
+        let mut url = url.clone();
+        url.set_path(ACTIVATION_PATH);
+        let request = (client.post(url).timeout(ACTIVATION_TIMEOUT)).body(measurement.0.to_vec());
+        // The launcher may exit before its reply is sent.
+        if let Ok(reply) = request.send().await
+            && !reply.status().is_success()
+        {
+            let reason = reply.text().await.unwrap_or_default();
+            tracing::warn!("replica {index} cannot activate the binary: {reason}");
+            continue;
+        }
+        let deadline = Instant::now() + RESTART_TIMEOUT;
+        while !(runs_binary(&replicas[index]) && is_voter(&replicas[index])) {
+            if Instant::now() >= deadline {
+                return Err(ClusterError::ActivationTimeout(index));
+            }
+            sleep(POLL_INTERVAL).await;
+            replicas = inspect_each_replica(access).await?;
+        }
+    }
+    Ok(((0..replicas.len()).filter(|&index| runs_binary(&replicas[index]))).collect())
 }
 
 /// Devices refuse the round keys of a replica whose binary is retired.

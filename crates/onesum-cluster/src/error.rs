@@ -67,6 +67,10 @@ pub enum ClusterError {
         "enclave replica {index} {reason}, so no binary was retired; run this command with --activate, and restart that replica first"
     )]
     BinaryInUse { index: u8, reason: &'static str },
+    #[error(
+        "enclave replica {0} does not vote with the new binary, so no other was restarted; see its log. To roll back, run this command with the old binary"
+    )]
+    ActivationTimeout(usize),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error(
@@ -168,7 +172,7 @@ pub enum ClusterError {
     )]
     OriginalSecretRemains(PathBuf),
     #[error(
-        "the trust file of {0} pins no genesis, so its devices would also accept a second installation; start the hosts, run `onesum pin-genesis DIR`, and give devices the trust file afterwards"
+        "the trust file of {0} pins no genesis, so its devices cannot tell the service from a second installation; start the hosts, run `onesum pin-genesis DIR`, and give devices the trust file afterwards"
     )]
     GenesisUnpinned(PathBuf),
 }

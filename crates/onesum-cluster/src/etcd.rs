@@ -30,8 +30,6 @@ pub(crate) struct EtcdMember<'a> {
     pub peer_urls: &'a [(String, Url)],
     /// Keeps members of different deployments from joining each other.
     pub cluster_token: Digest,
-    /// Whether the member joins a running cluster.
-    pub is_replacement: bool,
     pub tls: &'a ServerTls,
 }
 
@@ -52,11 +50,6 @@ impl EtcdMember<'_> {
             .map(|(name, url)| format!("{name}={}", format_url(url)))
             .collect();
         let members = members.join(",");
-        let state = if self.is_replacement {
-            "existing"
-        } else {
-            "new"
-        };
         let data_directory = layout::DATA_DIRECTORY;
         let mutual_tls = format!(
             "\n  cert-file: {}\n  key-file: {}\n  trusted-ca-file: {}\n  client-cert-auth: true",
@@ -73,8 +66,8 @@ listen-peer-urls: "https://{peer_address}"
 initial-advertise-peer-urls: "{peer_url}"
 initial-cluster: "{members}"
 initial-cluster-token: "{cluster_token}"
-# Change to "existing" for a member that replaces one whose disk was lost.
-initial-cluster-state: {state}
+# Change to "existing" until a member that replaces one whose disk was lost has joined.
+initial-cluster-state: new
 client-transport-security:{mutual_tls}
 peer-transport-security:{mutual_tls}
   skip-client-san-verification: true

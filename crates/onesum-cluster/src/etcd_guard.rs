@@ -59,7 +59,10 @@ pub async fn run_guarded_etcd(
     config_path: &Path,
     shutdown: CancellationToken,
 ) -> Result<Option<ExitStatus>, ClusterError> {
-    let config = files::read_text(config_path)?.replace("\r\n", "\n");
+    let mut config = files::read_text(config_path)?.replace("\r\n", "\n");
+    if Path::new(layout::ETCD_JOIN_FILE).exists() {
+        config = config.replace("cluster-state: new", "cluster-state: existing");
+    }
     let member = Member::open(&config, config_path).await?;
     write_changed_file(CONFIG_FILE, add_policy_files(&config).as_bytes())?;
     tokio::select! {

@@ -159,7 +159,11 @@ impl Deployment {
             match node.role {
                 Role::Aggregator => writer.write_aggregator(node, &receipt_key, &genesis)?,
                 Role::Store => writer.write_store(node)?,
-                _ => writer.write_etcd_member(node, &peer_urls, true)?,
+                _ => {
+                    writer.write_etcd_member(node, &peer_urls)?;
+                    let directory = node.resolve_directory(&self.directory);
+                    files::write_file(&directory.join(layout::ETCD_JOIN_FILE), "", Mode::Public)?;
+                }
             }
             manifest::append_to_manifest(
                 &node.host.resolve_directory(&self.directory),

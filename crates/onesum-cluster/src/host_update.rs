@@ -12,14 +12,16 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_fs::{TemporaryFile, get_parent_directory, ignore_not_found};
-use onesum_protocol::{Digest, Document};
+use onesum_launcher::LauncherError::RecoveryCountPermitted;
+use onesum_protocol::{Digest, Document, LinkProposal};
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
 use crate::files::{self, Mode};
 use crate::host_addresses::set_host_addresses;
+use crate::permits::permit_request;
 use crate::readiness::is_listening;
-use crate::{ClusterError, Node, layout, manifest};
+use crate::{ClusterError, Node, Role, layout, manifest};
 
 /// A node reads these only at its start.
 const STARTUP_FILES: [&str; 3] = [
@@ -28,7 +30,7 @@ const STARTUP_FILES: [&str; 3] = [
     layout::ENCLAVE_BINARY_FILE,
 ];
 /// Covers an aggregator's drain, and a supervisor's delay.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(100);
+pub(crate) const RESTART_TIMEOUT: Duration = Duration::from_secs(100);
 /// Shorter than the time for which a restarting node's port is closed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESTART_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,6 +67,8 @@ impl Drop for UpdateEntry {
 pub struct UpdateReport {
     /// The files that have changed.
     pub written_paths: Vec<PathBuf>,
+    /// The links that the host's replica may now support.
+    pub permitted_proposals: Vec<LinkProposal>,
     /// The nodes that were restarted.
     pub restarted_names: Vec<String>,
 }
@@ -121,7 +125,8 @@ pub fn send_host_update(
         match &entry.contents {
             None => drop(fs::remove_dir(&path)),
             Some(contents) if has_contents(&path, contents) => {
-                fs::remove_file(&path).map_err(files::map_io_error("remove", &path))?
+                ignore_not_found(fs::remove_file(&path))
+                    .map_err(files::map_io_error("remove", &path))?;
             }
             Some(_) => {}
         }
@@ -131,7 +136,7 @@ pub fn send_host_update(
 }
 
 /// Applies the update `document` to `host_directory`, which it creates for a new host. It adds nodes to the
-/// manifest, changes addresses, and then restarts each running node that needs it, one at a time.
+/// manifest, changes addresses, grants permits, and then restarts each running node that needs it, one at a time.
 pub async fn apply_host_update(
     host_directory: &Path,
     document: &[u8],
@@ -156,9 +161,13 @@ pub async fn apply_host_update(
 
     let mut report = UpdateReport::default();
     fs::create_dir_all(host_directory).map_err(files::map_io_error("create", host_directory))?;
-    for entry in (update.entries.iter()).filter(|entry| {
-        ![layout::MANIFEST_FILE, layout::ADDRESSES_FILE].contains(&entry.path.as_str())
-    }) {
+    let instructions = [
+        layout::MANIFEST_FILE,
+        layout::ADDRESSES_FILE,
+        layout::PERMIT_REQUEST_FILE,
+    ];
+    let is_instruction = |path: &Path| instructions.iter().any(|name| path.ends_with(name));
+    for entry in (update.entries.iter()).filter(|entry| !is_instruction(entry.path.as_ref())) {
         let path = host_directory.join(&entry.path);
         if entry
             .contents
@@ -183,17 +192,23 @@ pub async fn apply_host_update(
             .extend(set_host_addresses(host_directory, list)?);
     }
     files::sync_filesystem(host_directory)?;
-    for node in manifest::read_manifest(host_directory)?
-        .iter()
-        .filter(|node| old_nodes.contains(node))
-    {
+    for node in &manifest::read_manifest(host_directory)? {
         let directory = host_directory.join(&node.name);
-        // An interrupted call may have written a file of this update without restarting its node.
-        let is_updated = |name: &&str| {
-            report.written_paths.contains(&directory.join(name))
-                || find_file(&format!("{}/{name}", node.name)).is_some()
-        };
-        if STARTUP_FILES.iter().any(is_updated) && restart_node(&directory, node).await? {
+        let find_node_file = |name: &str| find_file(&format!("{}/{name}", node.name));
+        if let Some(request) = find_node_file(layout::PERMIT_REQUEST_FILE) {
+            let path = directory.join(layout::PERMIT_REQUEST_FILE);
+            match permit_request(&directory.join(layout::CONFIG_FILE), &path, request) {
+                // An interrupted call or `onesum permit` may have granted it.
+                Err(ClusterError::Launcher(error @ RecoveryCountPermitted { .. })) => {
+                    tracing::warn!("{} gets no new permit: {error}", node.name);
+                }
+                result => report.permitted_proposals.push(result?),
+            }
+        }
+        // The update decides, not what this call has changed: an interrupted one may have written the files.
+        let needs_restart = (STARTUP_FILES.into_iter()).any(|name| find_node_file(name).is_some())
+            || (node.role == Role::Aggregator && find_file(layout::ADDRESSES_FILE).is_some());
+        if needs_restart && old_nodes.contains(node) && restart_node(&directory, node).await? {
             report.restarted_names.push(node.name.clone());
         }
     }

@@ -253,7 +253,7 @@ impl NewDeployment {
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
             has_models: Some(resolve_has_models(options)),
-            genesis_digest: None,
+            genesis_digest: (options.hosts.is_some()).then_some(Trust::UNPINNED_DIGEST),
             schema: options.schema_json.clone(),
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
@@ -353,7 +353,7 @@ impl NewDeployment {
                     Some(&self.genesis),
                 )?,
                 Role::Store => writer.write_store(placement)?,
-                Role::Etcd => writer.write_etcd_member(placement, &etcd_peers, false)?,
+                Role::Etcd => writer.write_etcd_member(placement, &etcd_peers)?,
                 Role::Enrolment => writer.write_enrolment_server(placement, &self.issuer_keys)?,
             }
             nodes.push((

@@ -5,8 +5,8 @@
 
 use std::path::{Path, PathBuf};
 
-use onesum_launcher::{Ceremony, measure_binary};
-use onesum_protocol::{PublicKey, ReplicaSet, Roster};
+use onesum_launcher::{Ceremony, measure_binary, record_recovery};
+use onesum_protocol::{LinkKind, PublicKey, ReplicaSet, Roster, Trust};
 use onesum_state::ReplicaAddresses;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -113,7 +113,7 @@ impl Deployment {
             abandoned => {
                 (abandoned.iter().flatten())
                     .try_for_each(|replica| self.delete_node(&replica.node))?;
-                self.write_new_replicas(&nodes, binary)?
+                self.write_new_replicas(&nodes, binary, &session.admin.read_trust().await?)?
             }
         };
         let old_node = self.spec.topology.find_replica(nodes[0].index).cloned();
@@ -206,10 +206,12 @@ impl Deployment {
     }
 
     /// Generates the secrets of `nodes`, and durably writes their directories and then their public keys.
+    /// Each may follow the log of `trust`, and no recovered copy's.
     fn write_new_replicas(
         &self,
         nodes: &[Placement],
         binary: &Path,
+        trust: &Trust,
     ) -> Result<Vec<NewReplica>, ClusterError> {
         let ceremony = Ceremony::generate(MAX_REPLICA_COUNT);
         let writer = NodeWriter {
@@ -219,9 +221,19 @@ impl Deployment {
             tls_authority: &self.tls_authority,
             route: &mut |link| link.address,
         };
+        let recovery = (trust
+            .task
+            .links()
+            .iter()
+            .map(|signed| &signed.link.proposal))
+        .rfind(|proposal| proposal.kind != LinkKind::RosterChange);
         for node in nodes {
-            files::remove_directory(&node.resolve_directory(&self.directory))?;
+            let directory = node.resolve_directory(&self.directory);
+            files::remove_directory(&directory)?;
             writer.write_enclave(node, &ceremony, binary, None)?;
+            if let Some(proposal) = recovery {
+                record_recovery(&directory.join(layout::PLATFORM_SECRET_FILE), proposal)?;
+            }
         }
         files::sync_filesystem(&self.directory)?;
         let replica = Vec::from_iter(nodes.iter().map(|node| NewReplica {
@@ -279,11 +291,11 @@ impl Deployment {
 
     /// Drops `node` from its host's manifest, which makes a supervisor stop it, and deletes its files.
     fn delete_node(&self, node: &Placement) -> Result<(), ClusterError> {
-        manifest::remove_from_manifest(
-            &node.host.resolve_directory(&self.directory),
-            &node.get_name(),
-        )?;
-        files::remove_directory(&node.resolve_directory(&self.directory))
+        let host_directory = node.host.resolve_directory(&self.directory);
+        manifest::remove_from_manifest(&host_directory, &node.get_name())?;
+        files::remove_directory(&node.resolve_directory(&self.directory))?;
+        let _has_other_files = std::fs::remove_dir(host_directory);
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The consent of each replica's host to a link: a genesis, a recovery or a roster change.
 //!
 //! On one host, the command that signs a link also writes the permits. On separate hosts it waits
-//! while each administrator runs `onesum permit`.
+//! while each administrator applies the host's update, or runs `onesum permit`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,30 +9,44 @@ use std::time::{Duration, Instant};
 
 use onesum_admin::{Admin, AdminError};
 use onesum_client::read_trust_file;
+use onesum_fs::ignore_not_found;
 use onesum_launcher::{LauncherConfig, PermitScope, grant_permit, read_permitted_count};
 use onesum_protocol::{Document, EpochChain, LinkChain, LinkKind, LinkProposal, Trust};
 use onesum_quorum::LinkRequest;
 use onesum_state::retry::RETRY_INTERVAL;
 use tokio::time::sleep;
 
-use crate::owners::read_request;
+use crate::files::Mode;
 use crate::roster_change::RosterChangeFile;
 use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, files, layout};
 
-/// How long the operator has to run `onesum permit` on each replica's host.
+/// How long the operator has to permit a link on each replica's host.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Permits the replica with `config_path` to support the link in the file `request_path`, which the
 /// task's owners must have signed. Returns that link's proposal. The replica may be running.
 pub fn permit_link(config_path: &Path, request_path: &Path) -> Result<LinkProposal, ClusterError> {
+    let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
+    permit_request(config_path, request_path, &bytes)
+}
+
+/// Like [`permit_link`], for a file with the contents `bytes`.
+pub(crate) fn permit_request(
+    config_path: &Path,
+    request_path: &Path,
+    bytes: &[u8],
+) -> Result<LinkProposal, ClusterError> {
     let config: LauncherConfig = files::read_toml(config_path)?;
     let trust = read_trust_file(config_path.with_file_name("").join(&config.trust))?;
     let reject = |reason: &str| ClusterError::from_contents(request_path, reason);
-    let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
-    let (chain, request) = match RosterChangeFile::from_bytes(&bytes) {
+    let (chain, request) = match RosterChangeFile::from_bytes(bytes) {
         Ok(file) => (file.chain, file.request),
-        Err(_) => (EpochChain::default(), read_request(request_path)?),
+        Err(_) => {
+            let request = LinkRequest::from_bytes(bytes);
+            let request = request.map_err(|error| reject(&error.to_string()))?;
+            (EpochChain::default(), request)
+        }
     };
     let (links, owner_votes) = match &request {
         LinkRequest::Recovery {
@@ -89,27 +103,47 @@ impl Deployment {
         .max()
     }
 
-    /// Completes the ledger's pending link, and returns the trust with that link. On separate hosts it
-    /// calls `request_permits`, and waits for up to [`PERMIT_TIMEOUT`].
+    /// Completes the ledger's pending link `request`, which is in the file `request_path`, and returns the trust with
+    /// that link. On separate hosts it adds that file to the replicas' updates, calls `request_permits`, and waits for
+    /// up to [`PERMIT_TIMEOUT`].
     pub(crate) async fn complete_link(
         &self,
         admin: &Admin,
-        request_permits: impl FnOnce(),
-    ) -> Result<Trust, AdminError> {
-        let mut deadline = Instant::now();
-        if self.spec.topology.has_separate_hosts() {
-            request_permits();
-            deadline += PERMIT_TIMEOUT;
+        request: &LinkRequest,
+        request_path: &Path,
+        request_permits: impl FnOnce(&Path),
+    ) -> Result<Result<Trust, AdminError>, ClusterError> {
+        if !self.spec.topology.has_separate_hosts() {
+            return Ok(admin.complete_link().await);
         }
-        loop {
+        let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
+        let paths = self.list_node_paths(Role::Enclave, layout::PERMIT_REQUEST_FILE);
+        files::replace_files(&paths, &bytes, Mode::Public)?;
+        request_permits(request_path);
+        let deadline = Instant::now() + PERMIT_TIMEOUT;
+        let result = loop {
             match admin.complete_link().await {
                 Err(error) if Instant::now() < deadline => {
                     tracing::info!("waiting for the replicas: {error}");
                     sleep(RETRY_INTERVAL).await;
                 }
-                result => return result,
+                result => break result,
+            }
+        };
+        // No later update may permit a recovery that has run, except to a replica that was absent from it.
+        let proposal = request.to_proposal();
+        for (index, path) in (0..).zip(&paths) {
+            if proposal.kind != LinkKind::RosterChange
+                && !proposal.absent_indexes().contains(&index)
+            {
+                ignore_not_found(fs::remove_file(path))
+                    .map_err(files::map_io_error("remove", path))?;
+                for directory in path.ancestors().skip(1).take(2) {
+                    let _has_other_files = fs::remove_dir(directory);
+                }
             }
         }
+        Ok(result)
     }
 }
 

@@ -7,11 +7,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
 use onesum_admin::sign_policy;
 use onesum_protocol::{EpochChain, Policy, Trust};
-use onesum_quorum::Quorum;
-use onesum_state::{ClusterAccess, StateError, list_store_urls};
+use onesum_state::{ClusterAccess, list_store_urls};
 use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
 use url::Url;
@@ -19,6 +17,7 @@ use url::Url;
 use crate::certificate_records::get_file_stem;
 use crate::ledger_connection::POLL_INTERVAL;
 use crate::readiness::is_listening;
+use crate::replica_inspection::inspect_each_replica;
 use crate::{ClusterError, Deployment, LinkOptions, Role, files, layout};
 
 /// How long the etcd members have to restart in turn.
@@ -83,19 +82,8 @@ impl Deployment {
         &self,
         access: &ClusterAccess,
     ) -> Result<Option<Trust>, ClusterError> {
-        let quorum = Quorum::connect(
-            self.trust.clone(),
-            &access.enclave_urls,
-            &access.internal_tls,
-        );
-        let quorum = quorum.map_err(StateError::from)?;
-        let inspections =
-            (0..access.enclave_urls.len() as u8).map(|index| quorum.inspect_replica(index));
-        let trusts = join_all(inspections)
-            .await
-            .into_iter()
-            .flatten()
-            .map(|records| records.trust);
+        let trusts = inspect_each_replica(access).await?.into_iter().flatten();
+        let trusts = trusts.map(|records| records.trust);
         let latest = trusts.max_by_key(|trust| trust.task.to_chain().rank());
         Ok(latest.filter(|trust| trust.task.roster().is_some()))
     }
@@ -129,7 +117,7 @@ impl Deployment {
             let is_running = is_listening((member.host.address.as_str(), member.port)).await;
             members.push((node, is_running));
         }
-        let delivery = inbox.put_chain(&self.trust, chain).await;
+        let delivery = inbox.put_chain(&access.load_trust()?, chain).await;
         for (member, is_running) in members {
             let is_enforced = async || {
                 (inbox.read_acknowledged_version(&member.name).await)

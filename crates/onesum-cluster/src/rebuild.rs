@@ -1,19 +1,13 @@
 //! `onesum recover --backup`: continues a deployment whose separate hosts have all lost their disks.
 
 use std::path::Path;
-use std::time::Duration;
 
 use onesum_admin::{Admin, AdminError, RestoreOptions, RestoreReport, StoreChange};
 use onesum_storage::ClusterId;
-use tokio::time::{sleep, timeout};
 
 use crate::owners::read_request;
 use crate::storage_plan::build_storage_plan;
 use crate::{ClusterError, Deployment, RecoveryOptions, RecoveryReport, layout};
-
-/// How long an aggregator may take to read a ledger that it last found empty.
-const LEDGER_READ_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Deployment {
     /// Formats the empty storage, restores `backup`, and [recovers](Self::recover). The first restore gives the
@@ -52,15 +46,6 @@ impl Deployment {
             Admin::create(access).await?.restore(options).await
         };
         restore_backup().await?;
-        // An aggregator asks for a restore until it reads the ledger again. One that still asks fails the recovery.
-        let base_path = (self.trust.build_base_path())
-            .map_err(|_| ClusterError::MigrationRequired(self.directory.clone()))?;
-        let _timed_out = timeout(LEDGER_READ_TIMEOUT, async {
-            while let Err(ClusterError::RestoreRequired(_)) = self.require_halt(&base_path).await {
-                sleep(POLL_INTERVAL).await;
-            }
-        })
-        .await;
         let mut report = self.recover(program, options, request_permits).await?;
         for (id, address) in
             (report.excluded_stores).extract_if(.., |(_, address)| addresses.contains(address))

@@ -112,7 +112,9 @@ impl Deployment {
         self.write_local_permits(&request)?;
         let excluded_stores =
             (self.begin_recovery(&admin, access, &request, later_map.as_ref())).await?;
-        let trust = (self.complete_link(&admin, || request_permits(&path)).await)
+        let trust = (self
+            .complete_link(&admin, &request, &path, request_permits)
+            .await?)
             .map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
         Ok(RecoveryReport {
             task: trust.task,
@@ -210,7 +212,7 @@ impl Deployment {
         }
     }
 
-    pub(crate) async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
+    async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
         for placement in self.spec.topology.select_nodes(Role::Aggregator) {
             let node = self.spec.describe_node(placement)?;

@@ -6,15 +6,18 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures::future::join_all;
 use onesum_admin::{Admin, ReplicaInspection};
-use onesum_state::ClusterAccess;
+use onesum_launcher::STATE_FILE_NAME;
+use onesum_quorum::{Quorum, ReplicaRecords};
+use onesum_state::{ClusterAccess, StateError};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::build_startup_error;
 use crate::ledger_connection::POLL_INTERVAL;
 use crate::process::NodeProcess;
 use crate::readiness::is_listening;
-use crate::{ClusterError, Deployment, Node, Role, ports};
+use crate::{ClusterError, Deployment, Node, Role, layout, ports};
 
 /// A running replica that has not answered after this time counts as unreachable.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,7 +62,7 @@ impl Deployment {
         Ok(started)
     }
 
-    /// Returns the first inspection with a reply of each replica outside `absent_indexes`.
+    /// Returns the first inspection with a reply of each replica that is neither in `absent_indexes` nor undelivered.
     pub(crate) async fn inspect_replicas(
         &self,
         admin: &Admin,
@@ -71,7 +74,7 @@ impl Deployment {
         loop {
             let inspection = admin.inspect_replicas().await?;
             let silent_index = (inspection.list_unreachable_replicas())
-                .find(|index| !absent_indexes.contains(index));
+                .find(|index| !absent_indexes.contains(index) && !self.is_undelivered(*index));
             let Some(index) = silent_index else {
                 return Ok(inspection);
             };
@@ -90,6 +93,28 @@ impl Deployment {
             sleep(POLL_INTERVAL).await;
         }
     }
+
+    /// Whether replica `index` is restored without a state, and still awaits `onesum update-host`. It then holds
+    /// nothing, and its first update can carry its permit.
+    fn is_undelivered(&self, index: u8) -> bool {
+        (self.spec.topology.find_replica(index.into())).is_some_and(|node| {
+            let directory = node.resolve_directory(&self.directory);
+            node.host.is_separate_host()
+                && directory.join(layout::PLATFORM_SECRET_FILE).exists()
+                && !(directory.join(layout::DATA_DIRECTORY).join(STATE_FILE_NAME)).exists()
+        })
+    }
+}
+
+/// Returns the records of each replica that answers, by index. It needs no ledger.
+pub(crate) async fn inspect_each_replica(
+    access: &ClusterAccess,
+) -> Result<Vec<Option<ReplicaRecords>>, ClusterError> {
+    let urls = &access.enclave_urls;
+    let quorum = Quorum::connect(access.load_trust()?, urls, &access.internal_tls);
+    let quorum = quorum.map_err(StateError::from)?;
+    let inspections = (0..urls.len() as u8).map(|index| quorum.inspect_replica(index));
+    Ok((join_all(inspections).await.into_iter().map(Result::ok)).collect())
 }
 
 /// Waits until each of `started` listens or has exited, for at most [`START_TIMEOUT`].

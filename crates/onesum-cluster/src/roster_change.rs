@@ -30,7 +30,7 @@ pub struct LinkOptions<'a> {
 /// A step for which a command waits.
 #[derive(Clone, Copy, Debug)]
 pub enum OperatorStep<'a> {
-    /// Run `onesum permit` with this file on each replica's host.
+    /// Update each replica's host, or run `onesum permit` with this file there.
     Permit(&'a Path),
     /// Run `onesum update-host` for these hosts, and start a moved or new one.
     UpdateHosts(&'a [String]),
@@ -132,15 +132,26 @@ impl Deployment {
         let Some(request) = signing.await? else {
             return Ok(());
         };
-        let chain = session.admin.read_trust().await?.task.to_chain();
+        let task = session.admin.read_trust().await?.task;
+        let roster = request.to_proposal().roster;
+        let needs_permits = !(task.roster()).is_some_and(|held| roster.is_retirement_from(held));
+        let chain = task.to_chain();
         let file = RosterChangeFile { chain, request };
         let paths = [self.authority_directory.join(layout::ROSTER_CHANGE_FILE)];
         files::replace_files(&paths, &file.to_bytes(), Mode::Public)?;
-        self.write_local_permits(&file.request)?;
+        if needs_permits {
+            self.write_local_permits(&file.request)?;
+        }
         ledger.begin_roster_change(&file.request).await?;
-        let request_permits = || (options.request_step)(OperatorStep::Permit(&paths[0]));
-        let trust = (self.complete_link(&session.admin, request_permits).await)
-            .map_err(|error| ClusterError::RosterChangeIncomplete(error.into()))?;
+        let request_permits = |path: &Path| (options.request_step)(OperatorStep::Permit(path));
+        let result = match needs_permits {
+            true => {
+                (self.complete_link(&session.admin, &file.request, &paths[0], request_permits))
+                    .await?
+            }
+            false => session.admin.complete_link().await,
+        };
+        let trust = result.map_err(|error| ClusterError::RosterChangeIncomplete(error.into()))?;
         // A command on a copy of the authority's directory can replace the pending link.
         match file.request.is_in_chain(&trust) {
             true => store_chain(&self.authority_directory, &trust),

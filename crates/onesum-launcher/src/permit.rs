@@ -103,7 +103,7 @@ pub fn grant_permit(
     scope: PermitScope,
 ) -> Result<PathBuf, LauncherError> {
     if !matches!(proposal.kind, LinkKind::RosterChange) {
-        record_count(platform_secret, proposal)?;
+        record_recovery(platform_secret, proposal)?;
     }
     let path = PermitFile::new(platform_secret).path;
     let permit = Permit {
@@ -127,8 +127,12 @@ pub fn read_permitted_count(platform_secret: &Path) -> Result<Option<u32>, Launc
     Ok(read_record(&get_record_path(platform_secret))?.map(|record| record.recovery_count))
 }
 
-/// The count is durable before the permit, so a crash can only waste one.
-fn record_count(platform_secret: &Path, proposal: &LinkProposal) -> Result<(), LauncherError> {
+/// Durably lets the replica of `platform_secret` follow the log that the genesis or recovery `proposal` begins.
+/// The count is durable before any permit, so a crash can only waste one.
+pub fn record_recovery(
+    platform_secret: &Path,
+    proposal: &LinkProposal,
+) -> Result<(), LauncherError> {
     let path = get_record_path(platform_secret);
     let held_record = read_record(&path)?;
     let mut new_record = PermittedRecovery {

@@ -380,7 +380,10 @@ impl Trust {
         ) && genesis.link.digest() != pinned_digest
             && last.link.proposal.recovery_count == 0
         {
-            return Err(EpochError::OtherGenesis);
+            return Err(match pinned_digest {
+                Self::UNPINNED_DIGEST => EpochError::GenesisUnpinned,
+                _ => EpochError::OtherGenesis,
+            });
         }
         Ok(Self {
             task: self.task.with_chain(chain)?,
@@ -415,6 +418,10 @@ pub enum EpochError {
         "the chain's genesis is not the trust file's genesis_digest, so the service is a second installation; its operator must stop it, or run `onesum recover --force`"
     )]
     OtherGenesis,
+    #[error(
+        "the trust file's genesis_digest is zero, so it cannot tell the service from a second installation; use the file that `onesum pin-genesis` writes"
+    )]
+    GenesisUnpinned,
     #[error("the chain has {0} epochs of an earlier release; the limit is {MAX_EPOCH_COUNT}")]
     TooLong(usize),
     #[error("epoch {0} does not follow the preceding epoch of the trust file's task")]

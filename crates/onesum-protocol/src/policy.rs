@@ -33,8 +33,8 @@ pub struct Policy {
 impl Policy {
     /// Makes `last_rounds` the last in which receipts count of the keys before `active_key`, unless they are retired.
     ///
-    /// Each key then lists every task. So that a policy never outgrows [`MAX_POLICY_BYTES`], the receipts of the
-    /// oldest retired keys stop counting in any round once the keys take half of that.
+    /// Each key then lists every task. So that a policy never outgrows [`MAX_POLICY_BYTES`], the oldest retired keys
+    /// share the list of a later one once the keys take half of that.
     pub fn retire_receipt_keys(
         &mut self,
         active_key: PublicKey,
@@ -72,7 +72,8 @@ impl Hashable for Policy {
 pub struct ReceiptKey {
     /// The key.
     pub key: PublicKey,
-    /// Once it is retired, the last round of each task in which its receipts count.
+    /// Once it is retired, the last round of each task in which its receipts count. An empty list stands
+    /// for the next one of the policy that is not empty.
     pub last_rounds: Option<BTreeMap<TaskId, RoundNumber>>,
 }
 
@@ -181,17 +182,17 @@ impl Trust {
         let Some(policy) = self.policy() else {
             return self.receipt_keys.clone();
         };
-        let is_valid = |one: &&ReceiptKey| {
-            (one.last_rounds.as_ref())
-                .is_none_or(|rounds| Some(&round) <= rounds.get(&self.task.id()))
-        };
-        Vec::from_iter(
-            policy
-                .receipt_keys
-                .iter()
-                .filter(is_valid)
-                .map(|one| one.key),
-        )
+        let (mut keys, mut last_round) = (Vec::new(), None);
+        for one in policy.receipt_keys.iter().rev() {
+            if let Some(rounds) = one.last_rounds.as_ref().filter(|rounds| !rounds.is_empty()) {
+                last_round = rounds.get(&self.task.id());
+            }
+            if one.last_rounds.is_none() || Some(&round) <= last_round {
+                keys.push(one.key);
+            }
+        }
+        keys.reverse();
+        keys
     }
 
     /// Lists the receipt keys of the trust file and of the policy, also the retired ones. Any of them may

@@ -116,6 +116,15 @@ impl Roster {
         Ok(replica_set)
     }
 
+    /// Whether this roster only drops measurements of `previous`, or enrolment keys other than the newest.
+    pub fn is_retirement_from(&self, previous: &Self) -> bool {
+        let mut retired = previous.clone();
+        (retired.measurements).retain(|measurement| self.measurements.contains(measurement));
+        (retired.enrolment_keys).truncate(self.enrolment_keys.len().max(1));
+        (retired.delegated_enrolment_keys).truncate(self.delegated_enrolment_keys.len().max(1));
+        *self == retired && self != previous
+    }
+
     /// Lists every key that signs credentials. The one that most devices have comes first.
     pub(crate) fn list_issuer_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let delegated_keys = self.delegated_enrolment_keys.iter().map(|one| &one.key);

@@ -61,6 +61,10 @@ impl Trust {
     /// The format version of a new trust file. Versions 1 and 2 are still read.
     pub const VERSION: u32 = 3;
 
+    /// The `genesis_digest` of separate hosts before their first start. No link has it, so a file that is
+    /// shipped too early accepts no installation.
+    pub const UNPINNED_DIGEST: Digest = Digest([0; 32]);
+
     /// Returns the key in the URLs of `task`. That of a created task hashes `url_key` and the task's id.
     pub fn derive_url_key(&self) -> Result<UrlKey, MigrationRequired> {
         let url_key = self.url_key.ok_or(MigrationRequired)?;

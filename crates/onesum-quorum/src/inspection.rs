@@ -1,6 +1,6 @@
 //! Reads what a replica holds in its own history, and changes nothing.
 
-use onesum_enclave::message::Status;
+use onesum_enclave::message::{Role, Status};
 use onesum_log::VerifiedState;
 use onesum_protocol::{Certificate, Digest, Outcome, Signed, Trust, generate_secret};
 
@@ -15,6 +15,8 @@ pub struct ReplicaRecords {
     pub trust: Trust,
     /// Whether its ballot key is a member's in that state.
     pub is_member: bool,
+    /// Whether it has also caught up since its start.
+    pub is_voter: bool,
     /// The digest of its binary, as its platform attests it.
     pub measurement: Digest,
     /// Its ledger mark, whose signature the caller must verify.
@@ -39,11 +41,14 @@ impl Quorum {
         let reply = client.fetch_status(replica_index, challenge).await?;
         let ballot_key = reply.attestation.statement.ballot_key;
         let Status {
-            mut ledger_marks, ..
+            mut ledger_marks,
+            role,
+            ..
         } = reply.status.statement;
         Ok(ReplicaRecords {
             is_member: (state.iter())
                 .any(|state| state.state().has_member(replica_index, ballot_key)),
+            is_voter: role == Role::Voter,
             last_outcome: (state.as_ref())
                 .and_then(|state| state.certified().outcomes.get(&self.0.task_id).cloned()),
             measurement: reply.attestation.statement.measurement,

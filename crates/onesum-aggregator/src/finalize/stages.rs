@@ -135,7 +135,13 @@ impl OutcomeBuilder {
                 let is_lost = (self.checkpoint_loss)
                     .is_confirmed(&*self.ledger, &self.adder.store, log)
                     .await?;
-                is_lost.then_some(STORAGE_LOST).ok_or(error)
+                let mut arguments = round.number().to_string();
+                if let Some(definition) = round.task().definition() {
+                    arguments += &format!(" --task {}", definition.spec.name);
+                }
+                let cause = error.into();
+                (is_lost.then_some(STORAGE_LOST))
+                    .ok_or(AggregatorError::AwaitingAbort { cause, arguments })
             }
             result => result,
         }

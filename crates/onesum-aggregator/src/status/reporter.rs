@@ -32,6 +32,9 @@ use crate::round::{RoundTimer, get_deadline_ms};
 /// How many of the latest outcomes a status lists.
 const LISTED_OUTCOME_COUNT: usize = 20;
 
+/// How long a status waits for another read of a ledger that was empty.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A status omits an outcome that takes longer to load, so that it answers during a store outage.
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -155,6 +158,9 @@ impl StatusReporter {
     }
 
     async fn build_status(&self, outcome_count: usize) -> Status {
+        // `onesum recover` acts on a mismatch, and may have just restored the ledger.
+        let refresh = tokio::time::timeout(ABSENCE_TIMEOUT, self.view.refresh_absence());
+        let is_current = refresh.await.is_ok();
         let outcomes = match self.view.head() {
             Some(head) => self.list_outcomes(&head, outcome_count).await,
             None => Vec::new(),
@@ -175,7 +181,7 @@ impl StatusReporter {
             map_version: head.as_ref().map(|head| head.map.value.version),
             dimension: self.trust.root().parameters().dimension,
             unready_reason: unready.as_ref().map(Unready::to_string),
-            has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
+            has_ledger_mismatch: is_current && matches!(unready, Some(Unready::LedgerMismatch(_))),
             delay_reason: (head.as_ref())
                 .filter(|head| is_awaiting_confirmation(head))
                 .map(|_| DELAY_REASON.into()),

@@ -1,13 +1,13 @@
 //! Passes requests to the decision log, and keeps the ratchets in step with the state that it adopts.
 //!
 //! A copy of a deployment has its voting keys, so the states of a recovered copy verify. A replica
-//! therefore follows only a recovery that its own host has permitted, or that precedes its entry into the roster.
+//! therefore follows only a recovery that its own host has permitted.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use onesum_log::{CertifiedState, Host, RecoveryBase, Response};
+use onesum_log::{CertifiedState, Command, Host, RecoveryBase, Response};
 use onesum_protocol::{
     Attestation, Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Genesis, Hashable,
     LinkKind, Outcome, PublicKey, Release, RoundNumber, Signed, TaskDefinition, TaskId, TaskSpec,
@@ -90,7 +90,7 @@ impl Replica {
         let host = LogHost {
             tasks: &self.tasks,
             accumulators: &self.accumulators,
-            permit: self.permits.unused,
+            permit: self.find_implied_permit(request).or(self.permits.unused),
             attestation: &self.attestation,
             refusal: Cell::default(),
         };
@@ -108,6 +108,22 @@ impl Replica {
             self.follow_state(previous.map(|(_, recovery_count)| recovery_count));
         }
         Ok(Reply::Log(response))
+    }
+
+    /// A retirement gives nobody a new right, and hosts have permitted each key that remains. So it needs no
+    /// permit of its own, once this host has installed a binary that remains.
+    fn find_implied_permit(&self, request: &onesum_log::Request) -> Option<Digest> {
+        let onesum_log::Request::CastVote {
+            command: Command::ChangeRoster(change),
+            ..
+        } = request
+        else {
+            return None;
+        };
+        let (state, roster) = (self.log.state()?.state(), &change.roster);
+        (roster.is_retirement_from(&state.roster)
+            && (roster.measurements).contains(&self.attestation.statement.measurement))
+        .then(|| state.propose_roster(roster).digest())
     }
 
     /// Creates, steps or erases the ratchets, after the log has adopted another state.
@@ -186,8 +202,7 @@ impl Replica {
     }
 
     /// Refuses a state of a later log, unless the replica signed that log's first link or its host has
-    /// permitted it. A replica without ratchets or a pending signature also takes the first log, and one
-    /// whose first roster lacks it.
+    /// permitted it. A replica without ratchets or a pending signature also takes the first log.
     fn check_consent(&self, certified: &CertifiedState) -> Result<(), Refusal> {
         let held_links = self
             .log
@@ -204,10 +219,7 @@ impl Replica {
             return Ok(());
         };
         let proposal_digest = link.proposal.digest();
-        let voting_keys = &link.proposal.roster.authorities.voting_keys;
-        let could_be_copy = link.proposal.recovery_count > 0
-            && voting_keys.contains(&self.config.voting_key.public_key());
-        if (self.log.is_member() || awaits_link || could_be_copy)
+        if (self.log.is_member() || awaits_link || link.proposal.recovery_count > 0)
             && signed_digest != Some(link.digest())
             && (!self.permits.recoveries.contains(&proposal_digest)
                 || self.log.has_used_permit(proposal_digest))

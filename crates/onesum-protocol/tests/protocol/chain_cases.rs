@@ -41,7 +41,7 @@ impl From<EpochError> for Step {
                 | ChainError::OmitsRosterChange => Self::EpochSuccessor,
             },
             EpochError::InvalidPolicy(_) => Self::Policy,
-            EpochError::OtherGenesis => Self::ChainGenesis,
+            EpochError::OtherGenesis | EpochError::GenesisUnpinned => Self::ChainGenesis,
             EpochError::OtherTask | EpochError::WeakerFirstTask(_) => Self::ChainTask,
             EpochError::TooLong(_) => Self::EpochCount,
             EpochError::BrokenLink(_) => Self::EpochLink,

@@ -72,28 +72,28 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
 }
 
 #[test]
-fn retired_receipt_keys_of_many_tasks_fit_the_policy() {
+fn retired_receipt_keys_of_many_tasks_fit_the_policy_and_keep_their_rounds() {
     use onesum_protocol::{Digest, SigningKey, TaskId};
     let fixture = Fixture::new(1);
-    let last_rounds = (0..64)
-        .map(|byte| (TaskId(Digest([byte; 32])), RoundNumber(5)))
-        .collect();
+    let task_ids = (1..64).map(|byte| TaskId(Digest([byte; 32])));
+    let task_ids = task_ids.chain([fixture.trust.task.id()]);
     let mut policy = fixture.trust.draft_policy();
-    for _ in 0..40 {
+    // The key at each index is retired in the round after that index.
+    for round in (1..=40).map(RoundNumber) {
         let key = SigningKey::generate().public_key();
         policy.add_receipt_key(key);
-        policy.retire_receipt_keys(key, &last_rounds);
+        policy.retire_receipt_keys(key, &task_ids.clone().map(|id| (id, round)).collect());
     }
-    let [.., older, previous, active] = &policy.receipt_keys[..] else {
-        panic!("the policy has 41 keys");
-    };
-    assert_eq!(active.last_rounds, None);
-    assert_eq!(
-        [&older.last_rounds, &previous.last_rounds],
-        [&Some(last_rounds); 2]
-    );
-    let signed = fixture.sign_policy(|draft| *draft = policy.clone());
-    assert_eq!(signed.verify(fixture.trust.task.links()), Ok(()));
+    let keys = Vec::from_iter(policy.receipt_keys.iter().map(|one| one.key));
+    let trust = fixture.set_policy(|draft| *draft = policy.clone()).trust;
+    for (round, key) in (1..).map(RoundNumber).zip(&keys) {
+        assert!(trust.list_receipt_keys(round).contains(key), "{round}");
+    }
+    // No key returns for a round after the five latest retirements began.
+    for index in 36..=40 {
+        let round = RoundNumber(index as u64 + 1);
+        assert_eq!(trust.list_receipt_keys(round), keys[index..]);
+    }
 }
 
 #[test]

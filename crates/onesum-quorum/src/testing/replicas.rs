@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::ReplicaFault;
-use super::platform::MemoryPlatform;
+use super::platform::{Disk, MemoryPlatform};
 use crate::{LinkError, LinkReply, ReplicaLink};
 
 /// One replica with its disk.
@@ -111,19 +111,23 @@ impl TestReplica {
         })
     }
 
-    /// Starts an empty replica of the same deployment with other keys, for a roster change.
+    /// Starts an empty replica of the same deployment with other keys, for a roster change. Its host permits
+    /// the recoveries that this one's has.
     pub fn start_new_replica(
         &self,
         replica_index: u8,
         root_secret: onesum_enclave::Secret,
         platform_key: onesum_protocol::SigningKey,
     ) -> Arc<Self> {
+        let mut disk = Disk::default();
+        disk.evidence.permits.recoveries =
+            (self.platform.disk.lock().evidence.permits.recoveries).clone();
         Self::start(MemoryPlatform {
             trust: self.platform.trust.clone(),
             replica_index,
             root_secret,
             platform_key,
-            disk: Arc::default(),
+            disk: Arc::new(disk.into()),
             secret_count: Arc::default(),
         })
     }

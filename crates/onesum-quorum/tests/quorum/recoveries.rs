@@ -194,6 +194,23 @@ async fn recovered_copy_leaves_an_empty_replica_of_the_original_in_its_history()
 }
 
 #[tokio::test(start_paused = true)]
+async fn recovered_copy_leaves_a_new_replica_that_its_roster_lacks_to_the_original() {
+    let (original, quorum, _) = start_round().await;
+    let copy = start_recovered_copy(&original, &quorum);
+    let root_secret = onesum_enclave::Secret::from_bytes([7; 32]);
+    let platform_key = onesum_protocol::SigningKey::generate();
+    let replica = original.replicas[0].start_new_replica(3, root_secret, platform_key);
+    let adopt_state = |deployment: &TestReplicas| {
+        let state = Box::new(deployment.replicas[0].read_state().unwrap());
+        let request = onesum_enclave::message::Request::Log(log::Request::AdoptState(state));
+        replica.handle_request(&request);
+        replica.read_state()
+    };
+    assert!(adopt_state(&copy).is_none());
+    assert!(adopt_state(&original) == original.replicas[0].read_state());
+}
+
+#[tokio::test(start_paused = true)]
 async fn owners_alone_cannot_end_a_history() {
     let (enclave, quorum, round) = start_round().await;
     let certified = get_certified(&quorum);

@@ -1,7 +1,7 @@
 //! Changes of the roster, during which rounds go on.
 
 use onesum_log as log;
-use onesum_protocol::Digest;
+use onesum_protocol::{DelegatedKey, Digest, Roster, SigningKey};
 use onesum_quorum::testing::TestReplicas;
 use onesum_quorum::{LinkRequest, Quorum, ReplicaError};
 
@@ -63,6 +63,53 @@ async fn roster_change_needs_the_permits_of_a_quorum_and_blocks_no_round() {
     enclave.replicas[2].permit_link(proposal_digest);
     quorum.complete_link(&request).await.unwrap();
     assert!(request.is_in_chain(&quorum.get_trust()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_retirement_of_what_a_permitted_change_has_superseded_needs_no_permit() {
+    let (enclave, quorum, _) = start_round().await;
+    let change_roster = async |is_permitted: bool, edit: &dyn Fn(&mut Roster)| {
+        let state = quorum.get_state().unwrap();
+        let mut roster = state.state().roster.clone();
+        edit(&mut roster);
+        let request = enclave.sign_roster_change(state.state(), roster);
+        if is_permitted {
+            enclave.permit_link(&request);
+        }
+        quorum.complete_link(&request).await.is_ok()
+    };
+    let generate_key = || SigningKey::generate().public_key();
+    let add_keys = |roster: &mut Roster| {
+        roster.measurements.push(MEASUREMENT);
+        roster.enrolment_keys.insert(0, generate_key());
+        roster.delegated_enrolment_keys = Vec::from([2, 1].map(|expires_at| DelegatedKey {
+            key: generate_key(),
+            expires_at,
+        }));
+    };
+    assert!(change_roster(true, &add_keys).await);
+    let retire_binary = |roster: &mut Roster| roster.measurements = vec![MEASUREMENT];
+    let refused_edits: [&dyn Fn(&mut Roster); 7] = [
+        &|_| {},
+        // The replicas still run the first binary.
+        &retire_binary,
+        &|roster| roster.measurements[1] = Digest([8; 32]),
+        &|roster| roster.enrolment_keys = roster.enrolment_keys[1..].to_vec(),
+        &|roster| roster.delegated_enrolment_keys.clear(),
+        &|roster| roster.delegated_enrolment_keys[0].expires_at += 1,
+        &|roster| {
+            roster.enrolment_keys.truncate(1);
+            roster.authorities.owner_keys[0] = generate_key();
+        },
+    ];
+    for (index, edit) in refused_edits.into_iter().enumerate() {
+        assert!(!change_roster(false, edit).await, "edit {index}");
+    }
+    (enclave.replicas.iter()).for_each(|replica| replica.install_binary(MEASUREMENT));
+    assert_all_vote(&quorum).await;
+    assert!(change_roster(false, &retire_binary).await);
+    assert!(change_roster(false, &|roster| roster.enrolment_keys.truncate(1)).await);
+    assert!(change_roster(false, &|roster| roster.delegated_enrolment_keys.truncate(1)).await);
 }
 
 #[tokio::test(start_paused = true)]

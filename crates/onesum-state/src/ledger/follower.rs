@@ -66,7 +66,7 @@ impl LedgerFollower {
                     tracing::info!(%error, "reading a new snapshot of the ledger");
                     sleep_until(started_at + RETRY_INTERVAL).await;
                 }
-                Err(error) => self.handle_failure(error).await?,
+                Err(error) => self.handle_failure(started_at, error).await?,
                 Ok(()) => {}
             }
         }
@@ -135,7 +135,7 @@ impl LedgerFollower {
             match result {
                 Ok(read_at) => self.view.confirm_head(read_at),
                 Err(error @ LedgerError::PositionLost) => return Err(error.into()),
-                Err(error) => self.handle_failure(error.into()).await?,
+                Err(error) => self.handle_failure(started_at, error.into()).await?,
             }
             sleep_until(started_at + MIN_READ_INTERVAL).await;
         }
@@ -187,12 +187,13 @@ impl LedgerFollower {
         }
     }
 
-    async fn handle_failure(&self, error: StateError) -> Result<()> {
-        self.view.publish_absence(match error {
+    async fn handle_failure(&self, read_at: Instant, error: StateError) -> Result<()> {
+        let absence = match error {
             StateError::EmptyLedger => Some(LedgerMismatch::Unformatted),
             StateError::Ledger(LedgerError::Missing(_)) => Some(LedgerMismatch::MissingFile),
             _ => None,
-        });
+        };
+        self.view.publish_absence(read_at, absence);
         if let StateError::Ledger(error) = &error {
             self.view.publish_failure(error.clone());
         }

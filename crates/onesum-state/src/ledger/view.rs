@@ -35,8 +35,8 @@ pub struct LedgerView {
     read_request: watch::Sender<Option<Instant>>,
     /// The latest failure of such a read.
     read_failure: watch::Sender<Option<LedgerError>>,
-    /// Why the latest read found no ledger, if it found none.
-    absence: Mutex<Option<LedgerMismatch>>,
+    /// When the latest read began and why it found no ledger, if it found none.
+    absence: watch::Sender<Option<(Instant, LedgerMismatch)>>,
     /// The version of the latest clock record that this process failed to replace, and when it first tried.
     clock_failure: Mutex<Option<(Version, Instant)>>,
 }
@@ -64,10 +64,21 @@ impl LedgerView {
 
     /// Returns why there has been no head so far, if the ledger is empty or its file is missing.
     pub fn explain_absence(&self) -> Option<LedgerMismatch> {
-        self.absence
-            .lock()
-            .clone()
-            .filter(|_| self.head().is_none())
+        let (_, absence) = self.absence.borrow().clone()?;
+        self.head().is_none().then_some(absence)
+    }
+
+    /// Waits until [`Self::explain_absence`] reports nothing that was read before this call.
+    pub async fn refresh_absence(&self) {
+        let (called_at, mut absences) = (Instant::now(), self.absence.subscribe());
+        let is_current = |absence: &Option<(Instant, _)>| {
+            (absence.as_ref()).is_none_or(|(read_at, _)| *read_at >= called_at)
+        };
+        tokio::select! {
+            biased;
+            _ = self.wait_for(|_| true) => {}
+            _ = absences.wait_for(is_current) => {}
+        }
     }
 
     /// Waits until the latest head satisfies `predicate`.
@@ -260,8 +271,8 @@ impl LedgerView {
         self.version.send_replace(Some(version));
     }
 
-    pub(crate) fn publish_absence(&self, absence: Option<LedgerMismatch>) {
-        *self.absence.lock() = absence;
+    pub(crate) fn publish_absence(&self, read_at: Instant, absence: Option<LedgerMismatch>) {
+        (self.absence).send_replace(absence.map(|absence| (read_at, absence)));
     }
 
     pub(crate) fn publish_failure(&self, error: LedgerError) {

@@ -11,6 +11,7 @@ use onesum_cluster::{Deployment, Host, OperatorStep, apply_host_update, send_hos
 use zeroize::Zeroizing;
 
 use super::certificates::print_policy_report;
+use super::recover::describe_proposal;
 use super::roster::{self, print_step, report_step};
 use crate::output::print_line;
 use crate::runtime;
@@ -101,6 +102,9 @@ pub fn run_application(arguments: ApplicationArguments) -> anyhow::Result<ExitCo
         runtime::block_on(async { Ok(apply_host_update(&arguments.directory, &document).await?) })?;
     for path in report.written_paths {
         print_line(format_args!("wrote {}", path.display()))?;
+    }
+    for proposal in &report.permitted_proposals {
+        print_line(describe_proposal(proposal))?;
     }
     for name in report.restarted_names {
         print_line(format_args!("restarted {name}"))?;

@@ -214,6 +214,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     if let Some(path) = &arguments.task.schema {
         let schema = read_schema(path)?;
+        onesum_client::check_schema_size(&schema).with_context(|| describe_unusable(path))?;
         options.dimension = schema.dimension().try_into()?;
         options.value_bits = schema.task_value_bits();
         let norm_bound = schema.select_norm_bound(arguments.task.policy.norm_bound);

@@ -14,7 +14,7 @@ use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory from `onesum init`; on separate hosts, its etcd members and replicas must be running
+    /// The directory from `onesum init`; on separate hosts, its etcd members must be running, and each replica that has a state
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     #[command(flatten)]
@@ -88,7 +88,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     print_line("Running nodes follow by themselves, and devices keep their trust file.")?;
     for index in &options.absent_indexes {
         print_line(format_args!(
-            "If replica {index} returns and `onesum status` says that it has no permit, run `onesum permit` on its host with the authority's {RECOVERY_FILE}."
+            "If replica {index} returns and `onesum status` says that it has no permit, update its host, or run `onesum permit` there with the authority's {RECOVERY_FILE}."
         ))?;
     }
     if !report.excluded_stores.is_empty() {
@@ -117,13 +117,13 @@ pub fn run_permit(arguments: PermitArguments) -> anyhow::Result<ExitCode> {
 pub fn request_permits(path: &Path) {
     let request = format!(
         "Copy {} to each replica's host, and run `onesum permit FILE --config enclave-N/config.toml` there.\n\
-         This command waits for that, for up to an hour.",
+         `onesum update-host` does both. This command waits for that, for up to an hour.",
         path.display()
     );
     print_line(request).unwrap_or_else(|error| tracing::warn!("{error:#}"));
 }
 
-fn describe_proposal(proposal: &LinkProposal) -> String {
+pub fn describe_proposal(proposal: &LinkProposal) -> String {
     if proposal.kind == LinkKind::RosterChange {
         // A new field must be shown too, since the permit covers it.
         let Roster {

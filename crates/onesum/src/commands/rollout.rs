@@ -7,6 +7,7 @@ use onesum_cluster::{Deployment, MeasurementChange};
 
 use super::roster::{self, BinaryArguments};
 use crate::output::print_line;
+use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct RotationArguments {
@@ -26,7 +27,7 @@ pub struct UpgradeArguments {
     roster: roster::Arguments,
     #[command(flatten)]
     binary: BinaryArguments,
-    /// Second step, once the roster accepts the binary: give it to the replicas
+    /// Second step, once the roster accepts the binary: give it to the replicas, and restart those of separate hosts in turn
     #[arg(long, conflicts_with = "retire")]
     activate: bool,
     /// Last step, once every replica runs the binary: accept no other
@@ -58,22 +59,21 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
     if arguments.activate {
         let next_step = "or on one host restart the enclaves in turn; --retire then removes the old binary from the roster";
         let deployment = Deployment::open(&arguments.roster.directory)?;
-        return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
+        let activation = async { Ok(deployment.activate_enclave_binary(&binary).await?) };
+        return report_step(&runtime::block_on(activation)?, next_step);
     }
-    let (change, next_step) = match arguments.retire {
-        false => (
-            MeasurementChange::Add,
-            "and run this command with --activate",
-        ),
-        true => (
-            MeasurementChange::RetireOthers,
-            "so that its launcher starts no other binary",
-        ),
+    let change = match arguments.retire {
+        false => MeasurementChange::Add,
+        true => MeasurementChange::RetireOthers,
     };
     let paths = arguments.roster.run_change(async |deployment, options| {
         (deployment.change_measurements(&binary, change, options)).await
     })?;
-    report_step(&paths, next_step)
+    if arguments.retire {
+        print_line("The roster accepts no other binary.")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    report_step(&paths, "and run this command with --activate")
 }
 
 pub fn report_step(written_paths: &[PathBuf], next_step: &str) -> anyhow::Result<ExitCode> {

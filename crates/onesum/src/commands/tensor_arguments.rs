@@ -16,11 +16,11 @@ use onesum_tensors::{
 use serde::Serialize;
 use zeroize::Zeroizing;
 
-/// A schema lists names and shapes, so even a large model's is far smaller.
-const MAX_SCHEMA_BYTES: usize = 16 << 20;
+/// Has room for white space, and for the schema of any task of an earlier release.
+const MAX_SCHEMA_FILE_BYTES: usize = 16 << 20;
 
 /// The largest update, with 64-bit elements and a header.
-const MAX_TENSOR_FILE_BYTES: usize = MAX_DIMENSION * size_of::<f64>() + MAX_SCHEMA_BYTES;
+const MAX_TENSOR_FILE_BYTES: usize = MAX_DIMENSION * size_of::<f64>() + MAX_SCHEMA_FILE_BYTES;
 
 #[derive(clap::Args)]
 pub struct EncodeArguments {
@@ -186,7 +186,7 @@ impl MeanWriter<'_> {
 }
 
 pub fn read_schema(path: &Path) -> anyhow::Result<Schema> {
-    Schema::from_json(&read_text_file(path, MAX_SCHEMA_BYTES)?)
+    Schema::from_json(&read_text_file(path, MAX_SCHEMA_FILE_BYTES)?)
         .with_context(|| describe_unusable(path))
 }
 

@@ -14,7 +14,7 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{ChildGuard, Supervisor, Workspace, list_files, probe_url};
+use crate::support::{ChildGuard, Supervisor, Workspace, get_program, list_files, probe_url};
 
 const SAMPLE_HOSTS: &str = include_str!("../../../../deploy/hosts.toml");
 const HOST_NAMES: [&str; 9] = [
@@ -128,6 +128,8 @@ fn a_pinned_trust_file_takes_no_round_of_a_second_installation_until_the_owners_
         1,
         "onesum pin-genesis",
     );
+    // An app can ship this file, and get its credentials from an enrolment server.
+    let unpinned = workspace.read_trust();
     let first = install_hosts();
     workspace.expect_success("enroll task --count 1 --output devices");
     let digest = workspace.read_trust().genesis_digest.unwrap();
@@ -151,11 +153,8 @@ fn a_pinned_trust_file_takes_no_round_of_a_second_installation_until_the_owners_
     drop(first);
 
     let _second = install_hosts();
-    let unpinned = Trust {
-        genesis_digest: None,
-        ..workspace.read_trust()
-    };
-    assert_eq!(fetch_open_round(unpinned), Ok(1));
+    let error = fetch_open_round(unpinned).unwrap_err();
+    assert!(error.contains("GenesisUnpinned"), "{error}");
     let error = fetch_open_round(workspace.read_trust()).unwrap_err();
     assert!(error.contains("OtherGenesis"), "{error}");
     workspace.expect_failure("pin-genesis task", 1, "second installation");
@@ -449,7 +448,13 @@ fn the_commands_that_migrate_names_write_the_files_of_a_restored_replica_again()
         paths.retain(|path| path.ends_with("onesum-enclave") || path.ends_with("trust.toml"));
         BTreeSet::from_iter(paths)
     };
-    let (expected_paths, expected_trust) = (list_paths(), workspace.read_text("task/trust.toml"));
+    let (mut expected_paths, expected_trust) =
+        (list_paths(), workspace.read_text("task/trust.toml"));
+    expected_paths.retain(|path| {
+        HOST_NAMES[3..]
+            .iter()
+            .any(|name| path.iter().any(|part| part == *name))
+    });
     fs::remove_dir_all(workspace.resolve("task/hosts")).unwrap();
     let output = Workspace::with_deployment("").expect_success("migrate task");
     for quoted in output.split("`onesum ").skip(1) {
@@ -633,6 +638,25 @@ fn rollout_waits_for_permits_and_writes_only_the_files_to_copy() {
     let command = "upgrade-enclave task --binary new-enclave";
     // A quorum's permits suffice.
     run_with_permits(&workspace, command, 0..4);
+    let update = format!(
+        "update-host task host-d -- {} apply-update host-d",
+        get_program()
+    );
+    workspace.expect_success(&update);
+    wait_for_replicas(&workspace, 6);
+    // Only host-d has the staged binary, so the other replicas get it as a file.
+    let output = workspace.expect_success(&format!("{command} --activate"));
+    assert_eq!(output.matches("wrote ").count(), 5, "{output}");
+    assert!(!workspace.resolve("task/hosts/host-d").exists());
+    let [installed, expected] = ["host-d/enclave-0/onesum-enclave", "new-enclave"]
+        .map(|path| fs::read(workspace.resolve(path)).unwrap());
+    assert!(installed == expected);
+    workspace.expect_failure(
+        &format!("{command} --retire"),
+        1,
+        "replica 1 runs another binary",
+    );
+    fs::remove_dir_all(workspace.resolve("task/hosts")).unwrap();
     workspace.expect_success(&format!("{command} --activate"));
     for suffix in ["", "--activate"] {
         workspace.expect_success(&format!("rotate-receipt-key task {suffix}"));
@@ -642,7 +666,7 @@ fn rollout_waits_for_permits_and_writes_only_the_files_to_copy() {
             "host-a",
             ("aggregator-0/receipt.key", "task/authority/receipt.key"),
         ),
-        ("host-d", ("enclave-0/onesum-enclave", "new-enclave")),
+        ("host-e", ("enclave-1/onesum-enclave", "new-enclave")),
     ] {
         let host = workspace.resolve("task/hosts").join(host);
         let expected = [file, ("trust.toml", "task/trust.toml")];

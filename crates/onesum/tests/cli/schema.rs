@@ -86,3 +86,18 @@ fn a_schema_of_each_build_of_release_0_3_matches_its_task_and_decodes_the_same_m
         };
     }
 }
+
+#[test]
+fn a_new_task_is_refused_a_schema_that_no_aggregator_delivers() {
+    let workspace = Workspace::with_deployment("");
+    let tensors = Vec::from_iter((0..30_000).map(
+        |index| serde_json::json!({"name": format!("layer.{index}"), "dtype": "float32", "shape": [1]}),
+    ));
+    let schema = serde_json::json!({
+        "version": 2, "value_bits": 16, "max_weight": 1, "clip": 1, "noise_multiplier": 0, "tensors": tensors,
+    });
+    workspace.write_file("schema.json", schema.to_string());
+    let expected_message = "without white space; the limit is 1048576";
+    workspace.expect_failure("init next --schema schema.json", 1, expected_message);
+    assert!(!workspace.resolve("next").exists());
+}

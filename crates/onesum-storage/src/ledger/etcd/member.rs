@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream;
 use http::uri::PathAndQuery;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
-use onesum_transport::{RevokedCertificates, format_error_chain, resolve_name};
+use onesum_transport::{RevokedCertificates, format_error_chain, read_body, resolve_name};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
@@ -31,6 +32,8 @@ use crate::{LedgerError, MAX_TRANSACTION_SIZE};
 const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A page of the largest records, with room for their encoding.
 const MAX_RESPONSE_SIZE: usize = (PAGE_RECORD_COUNT + 1) * MAX_TRANSACTION_SIZE;
+/// etcd 3.4 has about 120 kB of them.
+const MAX_METRICS_SIZE: usize = 4 << 20;
 
 pub struct Member {
     pub url: Url,
@@ -98,6 +101,14 @@ impl Member {
     pub async fn send_probe<R: Request>(&self, request: R) -> Result<R::Response, Status> {
         let (channel, _) = self.get_channel(&self.probe_channel);
         self.send_on_channel(channel, request).await
+    }
+
+    /// Returns the member's Prometheus metrics, which etcd serves on its client port.
+    pub async fn fetch_metrics(&self) -> Option<Bytes> {
+        let (channel, _) = self.get_channel(&self.request_channel);
+        let request = http::Request::get("/metrics").body(tonic::body::Body::empty());
+        let body = channel.oneshot(request.ok()?).await.ok()?.into_body();
+        (read_body(axum::body::Body::new(body), MAX_METRICS_SIZE).await).ok()
     }
 
     /// Sends `request` as the only message of a stream, which stays open until the result is dropped.
