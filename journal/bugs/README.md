@@ -423,6 +423,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [upload-gives-up-despite-progress](upload-gives-up-despite-progress.md): An upload gave up despite its progress
 - [upload-waits-for-storage-twice](upload-waits-for-storage-twice.md): An upload's storage timeouts added up
 - [values-leak-across-rounds](values-leak-across-rounds.md): Values leak across rounds
+- [verifier-misread-delegates](verifier-misread-delegates.md): The independent verifier could not read a policy with a delegate
 - [verify-accepts-unloadable-sum](verify-accepts-unloadable-sum.md): `onesum verify` accepted a `sum.npy` that NumPy cannot load
 - [version-1-schema-is-rescaled](version-1-schema-is-rescaled.md): One device could rescale the mean of a version 1 schema
 - [voided-attempt-hides-receipt](voided-attempt-hides-receipt.md): A void attempt hid its receipt from a rerun

@@ -48,7 +48,7 @@ def read_policy(reader: Reader) -> SignedPolicy:
     def read_delegate() -> bytes:
         reader.read_bytes(32)  # key
         reader.read_bytes(reader.read_integer(4))  # name_prefix
-        return reader.read_bytes(5 * 4)
+        return reader.read_bytes(6 * 4)  # the limits
 
     start, link_digest = reader.offset, reader.read_bytes(32)
     reader.read_integer(8)  # version

@@ -49,6 +49,10 @@ def save_live_round(scratch_directory: Path, output_directory: Path) -> None:
     trust, bundle = output_directory / "trust.toml", output_directory / "bundle"
     trust.write_bytes((cluster / "trust.toml").read_bytes())
     with start_cluster(cluster) as url:
+        # The bundle then has a policy with delegates, which no test vector has.
+        key_options = ["--key", scratch_directory / "team.key", "--name-prefix", "team."]
+        process = run_onesum("task", "add-delegate", cluster, *key_options)
+        assert process.returncode == 0, process.stderr
         options = ["--trust", trust, "--url", url, "--output", bundle, "--wait"]
         process = run_onesum("result", round_number, *options)
         assert process.returncode == 0, process.stderr
