@@ -7,9 +7,7 @@ use curve25519_dalek::Scalar;
 
 use crate::carry::{CHECK_WORD_COUNT, CODEWORD_COUNT, CheckMatrix, Combinations};
 use crate::group::EncodedPoint;
-use crate::group::scalars::{
-    Row, WideWords, add_scaled_row, reduce_sums, sample_wide_weights, widen_weight,
-};
+use crate::group::scalars::{Words, multiply_wide, sample_wide_weights, widen_weight};
 use crate::header::Header;
 use crate::keystream::Keystream;
 use crate::layout::Layout;
@@ -136,10 +134,10 @@ pub(crate) struct FingerprintWeights {
     pub form_weights: Vec<u128>,
     /// For the blinding of each folded row.
     pub folded_weights: Vec<u128>,
-    /// For each integer of `w`: the product of its run's and its form's weight.
-    pub integer_weights: Row,
-    /// For the blinding of each committed row: the product of `r` and its folded row's weight.
-    pub blinding_weights: Row,
+    /// For each integer of `w`: the product of its run's and its form's weight, unreduced.
+    pub integer_weights: Vec<Words>,
+    /// For the blinding of each committed row: the product of `r` and its folded row's weight, unreduced.
+    pub blinding_weights: Vec<Words>,
 }
 
 impl FingerprintWeights {
@@ -162,11 +160,8 @@ impl FingerprintWeights {
         ];
         Self {
             transcript,
-            integer_weights: reduce_sums(&products.concat()),
-            blinding_weights: reduce_sums(&multiply_pairs(
-                &challenges.packed_run_weights,
-                &folded_weights,
-            )),
+            integer_weights: products.concat(),
+            blinding_weights: multiply_pairs(&challenges.packed_run_weights, &folded_weights),
             run_weights,
             form_weights,
             folded_weights,
@@ -175,11 +170,12 @@ impl FingerprintWeights {
 }
 
 /// Returns the product of each of `outer` with each of `inner`, in that order.
-fn multiply_pairs(outer: &[u128], inner: &[u128]) -> Vec<WideWords> {
-    let row = Vec::from_iter(inner.iter().copied().map(widen_weight));
-    let mut products = vec![[0; 8]; outer.len() * row.len()];
-    for (products, weight) in products.chunks_mut(row.len()).zip(outer) {
-        add_scaled_row(products, &row, *weight);
-    }
-    products
+fn multiply_pairs(outer: &[u128], inner: &[u128]) -> Vec<Words> {
+    let multiply = |left: u128, right: u128| {
+        let [a, b, c, d, ..] = multiply_wide::<2>(&widen_weight(left), &bytemuck::cast(right));
+        [a, b, c, d]
+    };
+    (outer.iter())
+        .flat_map(|left| inner.iter().map(move |right| multiply(*left, *right)))
+        .collect()
 }

@@ -3,7 +3,7 @@
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
 use crate::prime::Prime;
-use crate::simd::dispatch;
+use crate::simd::{Simd, dispatch};
 use crate::tile::TILE_LENGTH;
 
 /// A secret coefficient is the population count of this many bits, minus half of them.
@@ -18,19 +18,19 @@ pub(crate) fn sample_residues(mut keystream: Keystream, prime: Prime, values: &m
 /// Samples `length` centered binomial coefficients, a multiple of [`TILE_LENGTH`], in constant time.
 pub(crate) fn sample_binomial(mut keystream: Keystream, length: usize) -> Buffer<i8> {
     let mut samples = Buffer::new(length);
-    let mut words = Buffer::<[u64; 2]>::new(length.min(4 * TILE_LENGTH));
+    let mut words = Buffer::<u128>::new(length.min(4 * TILE_LENGTH));
     for samples in samples.chunks_mut(words.len()) {
         keystream.fill(&mut words);
-        dispatch!(|_simd| count_centered_bits(&words, samples));
+        dispatch!(|simd| count_centered_bits(simd, &words, samples));
     }
     samples
 }
 
 #[inline(always)]
-fn count_centered_bits(words: &[[u64; 2]], samples: &mut [i8]) {
-    for (sample, [low, high]) in samples.iter_mut().zip(words) {
-        let count = low.count_ones() + (high << (u128::BITS - BINOMIAL_BITS)).count_ones();
-        *sample = count.wrapping_sub(BINOMIAL_BITS / 2) as i8;
+fn count_centered_bits<S: Simd>(simd: S, words: &[u128], samples: &mut [i8]) {
+    for (samples, words) in (samples.as_chunks_mut().0.iter_mut()).zip(words.as_chunks().0) {
+        let counts = simd.count_bits(words, (1 << BINOMIAL_BITS) - 1);
+        *samples = counts.map(|count| count.wrapping_sub(BINOMIAL_BITS as u8 / 2).cast_signed());
     }
 }
 

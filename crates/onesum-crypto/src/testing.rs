@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use crate::envelope::EnvelopeContext;
 use crate::executor::Executor;
 use crate::group::Generators;
-use crate::group::scalars::add_words;
+use crate::group::scalars::{add_words, to_scalar, to_words};
 use crate::keystream::Keystream;
 use crate::proof::Proof;
 use crate::prover::{Step, run_prover, write_header};
@@ -261,8 +261,9 @@ fn alter_step(round: &RoundParameters, fault: Fault, step: Step) {
             total.blindings[0] = add_words(total.blindings[0], [1, 0, 0, 0])
         }
         (Fault::WrongBlinding { seed_index }, Step::Fingerprints(proof, weights)) => {
-            proof.fingerprints[seed_index] =
-                add_words(proof.fingerprints[seed_index], weights.blinding_weights[0])
+            proof.fingerprints[seed_index] = to_words(
+                to_scalar(proof.fingerprints[seed_index]) + to_scalar(weights.blinding_weights[0]),
+            )
         }
         _ => (),
     }

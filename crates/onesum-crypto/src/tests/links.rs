@@ -4,7 +4,7 @@ use super::harness::*;
 use crate::carry::{CODEWORD_COUNT, MODULUS, add_symbols, decode_symbols, encode_symbols};
 use crate::challenges::Challenges;
 use crate::column_weights::Columns;
-use crate::group::scalars::{add_words, add_wrapping, multiply_rows, to_words};
+use crate::group::scalars::{add_words, add_wrapping, multiply_rows, to_scalar, to_words};
 use crate::link::{
     GAMMA_COUNT, MaskedInteger, add_packed_integers, count_masked_integers, project_masks,
 };
@@ -143,8 +143,10 @@ fn a_blinding_that_differs_from_the_seeds_fails_the_proof_or_a_fingerprint() {
                 total.blindings[1] = add_words(total.blindings[1], [1, 0, 0, 0])
             }
             Step::Fingerprints(proof, weights) if adjusts_fingerprint => {
-                proof.fingerprints[0] =
-                    add_words(proof.fingerprints[0], weights.blinding_weights[1]);
+                proof.fingerprints[0] = add_words(
+                    proof.fingerprints[0],
+                    to_words(to_scalar(weights.blinding_weights[1])),
+                );
             }
             _ => (),
         });
