@@ -4,10 +4,9 @@
 //! check words `C * x` are small enough for the proof, and recombine to `Gamma * A * x`.
 
 use super::codewords::{BLOCK_LENGTH, Block, ROUNDING_BIAS, multiply_add, write_codeword};
-use super::{CODE_LENGTH, MODULUS, combine_words, sample_symbols};
+use super::{CODE_LENGTH, Combinations, MODULUS};
 use crate::buffer::Buffer;
 use crate::column_weights::{ColumnWeights, LIMB_BITS};
-use crate::keystream::Keystream;
 use crate::link::GAMMA_COUNT;
 use crate::simd::{Simd, dispatch};
 use crate::tile::{TILE_LENGTH, Tile};
@@ -26,30 +25,6 @@ pub(crate) const CHECK_WORD_COUNT: usize = CODEWORD_COUNT * DIGIT_COUNT;
 
 type CheckWords = [i64; CHECK_WORD_COUNT];
 
-/// `Gamma`.
-pub(crate) struct Combinations([Vec<u32>; CODEWORD_COUNT]);
-
-impl Combinations {
-    /// `keystream` must depend on the masked syndromes and on the digests of the seeds.
-    pub fn sample(mut keystream: Keystream, syndrome_length: usize) -> Self {
-        Self(std::array::from_fn(|_| {
-            let mut symbols = vec![0; syndrome_length];
-            sample_symbols(&mut keystream, &mut symbols);
-            symbols
-        }))
-    }
-
-    /// Returns `Gamma * symbols`, in constant time. The symbols need not be canonical.
-    pub fn combine_symbols(&self, symbols: &[u32]) -> [u32; CODEWORD_COUNT] {
-        // Four rows' sums fit the registers of AVX2.
-        let halves = [0, 1].map(|index| {
-            let rows = &self.0.as_chunks::<{ CODEWORD_COUNT / 2 }>().0[index];
-            dispatch!(|simd| combine_words(simd, rows, symbols))
-        });
-        bytemuck::cast(halves)
-    }
-}
-
 /// `C`, by stripe and then by row.
 pub(crate) struct CheckMatrix(Vec<[[i8; TILE_LENGTH]; CHECK_WORD_COUNT]>);
 
@@ -58,7 +33,7 @@ impl CheckMatrix {
         let mut stripes = vec![[[0; TILE_LENGTH]; CHECK_WORD_COUNT]; stripe_count];
         let mut buffer = Buffer::<Block>::new(CODE_LENGTH / BLOCK_LENGTH);
         let codeword = &mut *buffer;
-        for (codeword_index, combination) in combinations.0.iter().enumerate() {
+        for (codeword_index, combination) in combinations.rows.iter().enumerate() {
             dispatch!(|simd| {
                 write_codeword(simd, combination, stripe_count * TILE_LENGTH, codeword);
                 for (stripe, symbols) in stripes

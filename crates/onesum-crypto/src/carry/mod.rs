@@ -6,13 +6,15 @@
 
 mod check_matrix;
 mod codewords;
+mod combinations;
 mod decoder;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use check_matrix::{
-    CHECK_WORD_COUNT, CODEWORD_COUNT, CheckMatrix, CheckWeights, Combinations, DIGIT_FACTORS,
+    CHECK_WORD_COUNT, CODEWORD_COUNT, CheckMatrix, CheckWeights, DIGIT_FACTORS,
 };
+pub(crate) use combinations::Combinations;
 pub(crate) use decoder::find_carries;
 
 use once_cell::race::OnceBox;
@@ -23,7 +25,7 @@ use crate::constant_time::declassify_choice;
 use crate::keystream::Keystream;
 use crate::ntt::Twiddles;
 use crate::prime::Prime;
-use crate::simd::{Simd, dispatch};
+use crate::simd::dispatch;
 
 pub(crate) const MODULUS: u32 = 65_537;
 
@@ -146,37 +148,6 @@ fn multiply_symbol_rows(left: &[u32], right: &[u32]) -> u32 {
         }
         sum
     }))
-}
-
-/// Returns the inner product of `words` with each of the canonical `rows`, which are at least as long.
-#[inline(always)]
-fn combine_words<S: Simd, const COUNT: usize>(
-    simd: S,
-    rows: &[Vec<u32>; COUNT],
-    words: &[u32],
-) -> [u32; COUNT] {
-    let (vectors, zero) = (words.chunks_exact(S::LANES), [simd.splat(0); 2]);
-    let (length, mut sums) = (words.len() - vectors.remainder().len(), [zero; COUNT]);
-    let mut prefixes = [words; COUNT];
-    for (prefix, row) in prefixes.iter_mut().zip(rows) {
-        *prefix = &row[..length];
-    }
-    // A product is below 2^48, and a syndrome has at most 2^12 symbols.
-    for start in (0..length).step_by(S::LANES) {
-        let vector = simd.load(&words[start..]);
-        for (sums, row) in sums.iter_mut().zip(prefixes) {
-            *sums = simd.multiply_add_wide(*sums, vector, simd.load(&row[start..]));
-        }
-    }
-    let mut symbols = [0; COUNT];
-    for ((symbol, sums), row) in symbols.iter_mut().zip(sums).zip(rows) {
-        let mut sum = simd.sum_wide(simd.add_wide([zero; 2], sums)) as u64;
-        for (word, factor) in vectors.remainder().iter().zip(&row[length..]) {
-            sum += u64::from(*word) * u64::from(*factor);
-        }
-        *symbol = reduce_wide(sum);
-    }
-    symbols
 }
 
 /// 2^16 is -1 modulo 65,537.
