@@ -13,7 +13,7 @@ use crate::fold::{FOLD_COUNT, FoldedStripe, fold_residues, sample_fold_weights};
 use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::link::{GAMMA_COUNT, LinkResidues};
-use crate::modular::{Coefficient, Modulus, add_products, scale_residues};
+use crate::modular::{Coefficient, Modulus, add_multiples, add_products, scale_residues};
 use crate::prime::Prime;
 use crate::ring::{reduce_residues, sum_products};
 use crate::round::RoundParameters;
@@ -35,6 +35,9 @@ pub(crate) const MAX_UPLOAD_COUNT: usize = 32;
 /// The columns, the keys and their products are each divided by 2^32.
 const RADIX_POWER: u32 = 3;
 
+/// Columns whose CRT terms stay in the first-level cache for all primes.
+const PART_LENGTH: usize = 1024;
+
 /// The weights that all uploads of a round share.
 pub(crate) struct LinkChecker {
     pub round: RoundParameters,
@@ -46,13 +49,14 @@ struct Fold {
     block_weights: Buffer<u32>,
     /// For each index in a sum, and each seed that the replica holds.
     seed_weights: Buffer<i32>,
-    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by prime. Empty for a direct check.
-    polynomials: Buffer<u32>,
+    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by part and prime. Empty for a direct check.
+    polynomials: Buffer<[u32; PART_LENGTH]>,
 }
 
 /// Both sides of the equations, for some uploads.
 pub(crate) struct LinkSum {
     /// The evaluations of the sum of `c * k(1 / X)`, below 2q, by fold and prime of the basis.
+    /// They are stale while the sum is empty.
     products: Buffer<u32>,
     /// The folded claims, by prime and fold.
     claims: Buffer<[i128; FOLD_COUNT]>,
@@ -76,7 +80,7 @@ impl LinkChecker {
             gamma_weights: sample_fold_weights(degree, &mut keystream, GAMMA_COUNT),
             block_weights: degree.sample_weights(&mut keystream, layout.block_count),
             seed_weights: sample_fold_weights(degree, &mut keystream, seed_count),
-            polynomials: Buffer::new(count_stored_residues(layout)),
+            polynomials: Buffer::new(count_stored_residues(layout) / PART_LENGTH),
         });
         let mut checker = Self {
             round: *round,
@@ -137,13 +141,16 @@ impl LinkChecker {
             }
             dispatch!(|_simd| fold_keys(keys, seed_weights, &mut scratch.key));
             for (&prime, products) in basis.iter().zip(products.chunks_mut(length)) {
+                if sum.upload_count == 0 {
+                    products.fill(0);
+                }
                 scratch.add_correlation(layout, prime, products);
             }
         }
         sum.upload_count += 1;
     }
 
-    /// Returns whether the claims of `sum` hold, and empties it.
+    /// Returns whether the claims of `sum` hold, and empties it. It must have an upload.
     pub fn finalize_sum(&self, sum: &mut LinkSum) -> Choice {
         let layout = &self.round.layout;
         if is_direct(layout) {
@@ -157,7 +164,6 @@ impl LinkChecker {
                 differences |= prime.reduce_secret(claim);
             }
         }
-        sum.products.fill(0);
         sum.upload_count = 0;
         differences.ct_eq(&0)
     }
@@ -165,25 +171,26 @@ impl LinkChecker {
     fn fold_polynomials(&mut self) {
         let layout = &self.round.layout;
         let length = layout.degree.coefficient_count();
-        let (mut block, mut factors) = (Buffer::new(length), Buffer::new(length));
+        let (mut block, mut sums) = (Buffer::new(length), Buffer::new(FOLD_COUNT * length));
         for &prime in layout.primes() {
-            let range = prime.index * length..(prime.index + 1) * length;
+            // It cancels the factors of the products and of the inverse transform.
+            let factor = i128::from(prime.compute_crt_factor(&[prime], length, 0));
+            sums.fill(0);
             for block_index in 0..layout.block_count {
                 (self.round).sample_mask_polynomial(block_index, prime, &mut block);
-                for fold in &mut self.folds {
-                    let weight = fold.block_weights[block_index];
-                    factors.fill(prime.reduce_secret(i128::from(weight) << 32));
-                    let polynomial = &mut fold.polynomials[range.clone()];
-                    add_products(prime, polynomial, &block, &factors);
+                for (fold, sums) in self.folds.iter().zip(sums.chunks_mut(length)) {
+                    let weight = i128::from(fold.block_weights[block_index]);
+                    add_multiples(prime, sums, &block, prime.reduce_secret(weight * factor));
                 }
             }
-            let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
             // The cached table of each prime would stay in a replica's memory, which needs only the basis's.
             let twiddles = layout.degree.compute_twiddles(prime);
-            for fold in &mut self.folds {
-                let polynomial = &mut fold.polynomials[range.clone()];
-                scale_residues(prime, polynomial, inverse_length);
-                twiddles.transform_inverse(polynomial);
+            for (fold, sums) in self.folds.iter_mut().zip(sums.chunks_mut(length)) {
+                twiddles.transform_inverse(sums);
+                let parts = fold.polynomials.chunks_mut(layout.prime_count);
+                for (parts, coefficients) in parts.zip(sums.as_chunks().0) {
+                    parts[prime.index] = *coefficients;
+                }
             }
         }
     }
@@ -220,9 +227,6 @@ impl LinkChecker {
     /// Subtracts the left sides from the claims. With `Q` the basis's product and `t` the CRT term of its
     /// prime `q`, an integer of the sum is `sum(t * Q / q) - quotient * Q`.
     fn subtract_coefficients(&self, sum: &mut LinkSum) {
-        /// Columns whose terms stay in the cache for all primes.
-        const PART_LENGTH: usize = 4096;
-
         let layout = &self.round.layout;
         let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
         let modulus: i128 = basis.iter().map(|prime| i128::from(prime.value)).product();
@@ -241,16 +245,21 @@ impl LinkChecker {
                 scale_residues(prime, terms, factor);
                 layout.degree.get_twiddles(prime).transform_inverse(terms);
             }
-            for start in (0..length).step_by(PART_LENGTH) {
+            let starts = (0..length).step_by(PART_LENGTH);
+            for (parts, start) in fold.polynomials.chunks(layout.prime_count).zip(starts) {
                 let [a, b, c, d] =
                     std::array::from_fn(|index| &terms[index * length + start..][..PART_LENGTH]);
                 dispatch!(|_simd| write_quotients([a, b, c, d], quotients));
-                let operands = fold.polynomials.chunks(length).zip(&factors);
-                for (claims, (polynomial, factors)) in sum.claims.iter_mut().zip(operands) {
-                    let rows = [a, b, c, d, &*quotients];
-                    let products = sum_products(rows, &polynomial[start..][..PART_LENGTH]);
-                    for (product, factor) in products.into_iter().zip(factors) {
-                        claims[fold_index] -= product * i128::from(*factor);
+                let rows = [a, b, c, d, &*quotients];
+                for (index, (part, factors)) in parts.iter().zip(&factors).enumerate() {
+                    let claim = &mut sum.claims[index][fold_index];
+                    if index < BASIS_LENGTH {
+                        // Modulo a prime of the basis, the other factors are zero.
+                        *claim -= sum_products([rows[index]], part)[0] * i128::from(factors[index]);
+                        continue;
+                    }
+                    for (product, factor) in sum_products(rows, part).into_iter().zip(factors) {
+                        *claim -= product * i128::from(*factor);
                     }
                 }
             }
@@ -306,7 +315,7 @@ fn list_basis(layout: &Layout) -> &'static [Prime] {
     }
 }
 
-/// Returns the length of [`Fold::polynomials`].
+/// Counts the residues of [`Fold::polynomials`].
 fn count_stored_residues(layout: &Layout) -> usize {
     usize::from(!is_direct(layout)) * layout.prime_count * layout.degree.coefficient_count()
 }

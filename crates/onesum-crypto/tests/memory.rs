@@ -75,7 +75,7 @@ fn each_role_stays_within_its_memory() {
             body,
         )
     });
-    run_within("a validator", 300_000, || {
+    run_within("a validator", 350_000, || {
         let mut validator = BodyValidator::new(&proof).unwrap();
         validator.update(&body);
         validator.finalize().unwrap()
