@@ -77,6 +77,9 @@ pub struct TaskInfo {
     /// The hosts that only `downloadUrls` or `enrolmentUrls` name. For them, the HTTP stack trusts the platform's roots
     /// beside `tlsAuthority`, since a CDN has a public certificate.
     pub download_hosts: Vec<String>,
+    /// The big-endian serial numbers, with leading zeros, of the certificates that the HTTP stack must refuse.
+    #[uniffi(default = [])]
+    pub revoked_certificates: Vec<Vec<u8>>,
 }
 
 /// A device in one task. Any number of threads and processes may share its directory.
@@ -157,18 +160,18 @@ impl Participant {
             .load_specs()
             .map_or(self.trust.task.clone(), |trust| trust.task);
         let parameters = task.parameters();
+        let trust = self.load_trust().unwrap_or_else(|_| self.trust.clone());
         TaskInfo {
             name: get_task_name(task).into(),
             digest: task.digest().to_string(),
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,
             upload_bytes: task.compute_upload_size(task.replica_set().replica_count()) as u64,
-            tls_authority: (self
-                .load_trust()
-                .as_ref()
-                .unwrap_or(&self.trust)
-                .current_tls_authority())
-            .map(str::to_owned),
+            tls_authority: trust.current_tls_authority().map(str::to_owned),
+            revoked_certificates: (trust.policy().iter())
+                .flat_map(|policy| &policy.revoked_certificates)
+                .map(Vec::from)
+                .collect(),
             min_member_count: parameters.min_member_count,
             norm_bound: parameters.norm_bound,
             download_hosts: (self.download_urls.iter().chain(&self.enrolment_urls))

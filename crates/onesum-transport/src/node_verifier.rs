@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use onesum_tls::check_revocations;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
@@ -45,16 +46,13 @@ impl NodeVerifier {
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
     ) -> Result<RootCertStore, Error> {
-        let is_revoked =
-            |certificate: &CertificateDer| self.revoked.contains_certificate(certificate);
-        if is_revoked(leaf) || intermediates.iter().any(is_revoked) {
-            return Err(CertificateError::Revoked.into());
-        }
+        let is_revoked = |serial_number: &_| self.revoked.contains_serial_number(serial_number);
+        check_revocations(leaf, intermediates, is_revoked)?;
         let (mut roots, contents) = (RootCertStore::empty(), self.files.get_contents());
         let authorities = contents
             .authorities
             .iter()
-            .filter(|authority| !is_revoked(authority));
+            .filter(|authority| check_revocations(authority, &[], is_revoked).is_ok());
         roots.add_parsable_certificates(authorities.cloned());
         Ok(roots)
     }

@@ -8,6 +8,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+pub use onesum_tls::SerialNumber;
+use onesum_tls::read_serial_number;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CidrSubnet, DnType,
     ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
@@ -24,9 +26,6 @@ pub const PEER_COMMON_NAME: &str = "onesum peer";
 
 /// Every root has this name, so that a cross certificate is self-issued and counts towards no path length.
 const ROOT_COMMON_NAME: &str = "onesum authority";
-
-/// A certificate's serial number: big-endian, with leading zeros.
-pub type SerialNumber = [u8; 20];
 
 /// An authority with its private key.
 pub struct Authority {
@@ -321,21 +320,6 @@ pub fn derive_serial_number(name: &str) -> SerialNumber {
     // RFC 5280 permits a positive integer of 20 bytes.
     serial_number[0] &= 0x7f;
     serial_number
-}
-
-pub(crate) fn read_serial_number(certificate: &CertificateDer) -> Option<SerialNumber> {
-    let (certificate, mut padded) = (
-        webpki::EndEntityCert::try_from(certificate).ok()?,
-        SerialNumber::default(),
-    );
-    for (target, byte) in padded
-        .iter_mut()
-        .rev()
-        .zip(certificate.serial().iter().rev())
-    {
-        *target = *byte;
-    }
-    Some(padded)
 }
 
 fn generate_key() -> Result<KeyPair, rcgen::Error> {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
-use crate::pki::{SerialNumber, read_serial_number};
+use crate::pki::SerialNumber;
 
 /// The serial numbers of revoked certificates and authorities. The set only grows, and clones share it.
 #[derive(Clone, Debug, Default)]
@@ -31,8 +30,8 @@ impl RevokedCertificates {
         self.0.borrow().len()
     }
 
-    pub(crate) fn contains_certificate(&self, certificate: &CertificateDer) -> bool {
-        read_serial_number(certificate).is_some_and(|serial| self.0.borrow().contains(&serial))
+    pub(crate) fn contains_serial_number(&self, serial_number: &SerialNumber) -> bool {
+        self.0.borrow().contains(serial_number)
     }
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<BTreeSet<SerialNumber>> {

@@ -1,11 +1,14 @@
 package onesum
 
 import java.io.File
+import java.math.BigInteger
 import java.net.HttpURLConnection
 import java.net.SocketTimeoutException
 import java.net.URI
 import java.security.KeyStore
+import java.security.cert.CertificateException
 import java.security.cert.CertificateFactory
+import java.security.cert.X509Certificate
 import java.time.Duration
 import java.util.concurrent.ExecutionException
 import java.util.concurrent.FutureTask
@@ -95,18 +98,29 @@ class UrlConnectionStack @JvmOverloads constructor(
 }
 
 /**
- * Trusts the task's private authority if it has one, and otherwise the platform's roots.
+ * Trusts the task's private authority if it has one, and otherwise the platform's roots. Refuses the task's revoked certificates.
  * With [trustsPlatform] it trusts both, which is for [TaskInfo.downloadHosts].
  */
 fun buildSslContext(task: TaskInfo, trustsPlatform: Boolean = false): SSLContext {
     val pem = task.tlsAuthority ?: return SSLContext.getDefault()
     val roots = CertificateFactory.getInstance("X.509").generateCertificates(pem.byteInputStream()).toMutableList()
-    if (trustsPlatform) buildTrustManagers(null).filterIsInstance<X509TrustManager>().forEach { roots.addAll(it.acceptedIssuers) }
+    if (trustsPlatform) roots.addAll(buildTrustManager(null).acceptedIssuers)
     val keyStore = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
     roots.forEachIndexed { index, certificate -> keyStore.setCertificateEntry("authority-$index", certificate) }
-    return SSLContext.getInstance("TLS").apply { init(null, buildTrustManagers(keyStore), null) }
+    val revoked = task.revokedCertificates.map { BigInteger(1, it) }
+    val trustManager = RevocationChecker(buildTrustManager(keyStore), revoked)
+    return SSLContext.getInstance("TLS").apply { init(null, arrayOf(trustManager), null) }
+}
+
+/** The platform checks the host name around any such trust manager. */
+private class RevocationChecker(private val inner: X509TrustManager, private val revoked: List<BigInteger>) : X509TrustManager by inner {
+    override fun checkServerTrusted(chain: Array<X509Certificate>, authType: String) {
+        if (chain.any { it.serialNumber in revoked }) throw CertificateException("the server's certificate is revoked")
+        inner.checkServerTrusted(chain, authType)
+    }
 }
 
 /** Without [roots], they are the platform's. */
-private fun buildTrustManagers(roots: KeyStore?) =
-    TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm()).apply { init(roots) }.trustManagers
+private fun buildTrustManager(roots: KeyStore?) =
+    TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm()).apply { init(roots) }
+        .trustManagers.filterIsInstance<X509TrustManager>().first()

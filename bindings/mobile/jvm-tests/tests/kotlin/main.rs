@@ -4,6 +4,7 @@ mod job;
 mod job_phone;
 mod live_round;
 mod phone;
+mod revocation;
 #[path = "../../../tests/support/mod.rs"]
 mod support;
 mod swift_round;

@@ -29,7 +29,7 @@ func buildReply(_ response: URLResponse?, body: Result<ReplyBody, Error>) -> Res
 }
 
 #if canImport(Security)
-/// Trusts only the task's private authority if it has one, and otherwise the platform's roots.
+/// Trusts only the task's private authority if it has one, and otherwise the platform's roots. Refuses the task's revoked certificates.
 func answerChallenge(_ challenge: URLAuthenticationChallenge, for task: TaskInfo) -> (URLSession.AuthChallengeDisposition, URLCredential?) {
     guard let pem = task.tlsAuthority, let trust = challenge.protectionSpace.serverTrust else { return (.performDefaultHandling, nil) }
     // During a rotation the text has two certificates.
@@ -41,10 +41,16 @@ func answerChallenge(_ challenge: URLAuthenticationChallenge, for task: TaskInfo
     guard !authorities.isEmpty,
         SecTrustSetAnchorCertificates(trust, authorities as CFArray) == errSecSuccess,
         SecTrustSetAnchorCertificatesOnly(trust, !isDownloadHost) == errSecSuccess,
-        SecTrustEvaluateWithError(trust, nil)
+        SecTrustEvaluateWithError(trust, nil),
+        let chain = SecTrustCopyCertificateChain(trust) as? [SecCertificate],
+        !chain.contains(where: { isRevoked(SecCertificateCopySerialNumberData($0, nil) as Data?, in: task) })
     else {
         return (.cancelAuthenticationChallenge, nil)
     }
     return (.useCredential, URLCredential(trust: trust))
+}
+
+private func isRevoked(_ serialNumber: Data?, in task: TaskInfo) -> Bool {
+    task.revokedCertificates.contains { $0.drop { $0 == 0 } == serialNumber?.drop { $0 == 0 } }
 }
 #endif
