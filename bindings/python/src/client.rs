@@ -686,7 +686,9 @@ impl Client {
         match check_specs() {
             Err(_) => {
                 // Another thread may have fetched the specs since the check.
-                block_on(py, async { PyResult::Ok(client.refresh_specs().await) })?;
+                block_on(py, async {
+                    client.try_refresh_specs().await.into_py_result()
+                })?;
                 check_specs()
             }
             result => result,

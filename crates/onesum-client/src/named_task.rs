@@ -45,9 +45,16 @@ impl Client {
     /// Asks each aggregator at most once for the task's specs, and returns whether they have changed. Other
     /// calls do so when a certificate or a check-in names an unknown spec.
     pub async fn refresh_specs(&self) -> bool {
+        self.try_refresh_specs().await.unwrap_or(false)
+    }
+
+    /// Like [`Self::refresh_specs`], but fails in an outage, since the task may then have a spec that the client lacks.
+    pub async fn try_refresh_specs(&self) -> Result<bool, ClientError> {
         let known = self.get_latest_trust();
-        (self.fetch_specs(self.aggregators.without_retries()).await).is_ok()
-            && self.get_latest_trust().task.versions() != known.task.versions()
+        match self.fetch_specs(self.aggregators.without_retries()).await {
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(self.get_latest_trust().task.versions() != known.task.versions()),
+        }
     }
 
     pub(crate) async fn fetch_specs(&self, aggregators: Aggregators) -> Result<(), ClientError> {

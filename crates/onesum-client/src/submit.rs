@@ -14,10 +14,10 @@ use tokio::time::sleep;
 use crate::network::Reply;
 use crate::reply::parse_receipt;
 use crate::ticket::prepare_checked_upload;
-use crate::update::{CheckedUpdate, check_update};
+use crate::update::{CheckedUpdate, check_update_in_any_spec, is_shape_error};
 use crate::{
     BoundRound, BudgetError, Client, ClientError, DeviceStore, History, MAX_SETTLEMENT_TIME,
-    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status, find_spec,
+    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -103,17 +103,18 @@ impl Client {
                 options.model,
             );
             run_blocking(move || {
-                find_spec(&trust.task, |spec| {
-                    check_update(spec, store.device(), &*update.lock(), model)
-                })
+                check_update_in_any_spec(&trust.task, store.device(), &*update.lock(), model)
             })
         };
         let checked = match check_specs().await {
-            Err(ClientError::Update(_) | ClientError::ForeignSchema) => {
-                // A caller that names a round has reached the service, so an outage does not make its
-                // update invalid. Any other gets its error without a connection.
+            Err(error @ (ClientError::Update(_) | ClientError::ForeignSchema)) => {
+                // An outage does not make an update of a later spec invalid. Only a caller that names a round
+                // waits for its end, and any other gets an error about its values without a connection.
                 if options.round.is_none() {
-                    self.refresh_specs().await;
+                    match self.try_refresh_specs().await {
+                        Err(outage) if is_shape_error(&error) => return Err(outage),
+                        _ => {}
+                    }
                 } else if let Err(error) = self.fetch_specs(self.aggregators.clone()).await
                     && error.code() != Some(ErrorCode::NotFound)
                 {

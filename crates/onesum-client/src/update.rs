@@ -85,6 +85,37 @@ impl CheckedUpdate {
     }
 }
 
+/// Like [`check_update`], with the latest spec of `task` that accepts the update. The error is that of the latest
+/// spec with the update's shape, if there is one.
+#[cfg(feature = "network")]
+pub(crate) fn check_update_in_any_spec(
+    task: &Task,
+    device: &Device,
+    update: &(impl Update + ?Sized),
+    given: ModelDigest,
+) -> Result<CheckedUpdate, ClientError> {
+    let mut shaped_error = None;
+    let result = crate::find_spec(task, |spec| {
+        match check_update(spec, device, update, given) {
+            Err(error) if !is_shape_error(&error) => {
+                shaped_error.get_or_insert(error);
+                Err(ClientError::ForeignSchema)
+            }
+            result => result,
+        }
+    });
+    result.map_err(|error| shaped_error.unwrap_or(error))
+}
+
+/// Whether `error` says only that the update is for another spec.
+#[cfg(feature = "network")]
+pub(crate) fn is_shape_error(error: &ClientError) -> bool {
+    matches!(
+        error,
+        ClientError::ForeignSchema | ClientError::Update(onesum_crypto::UpdateError::Length { .. })
+    )
+}
+
 /// Refuses what every round of `task` would refuse. `given` is the model that the caller named.
 pub(crate) fn check_update(
     task: &Task,

@@ -58,15 +58,31 @@ async fn an_outage_does_not_make_an_update_of_a_later_spec_invalid() {
     deployment.tasks.lock()[0] = mock.clone();
     mock.inject_times(
         "/catalogue/",
-        3,
+        6,
         Fault::Reject(ErrorCode::Unavailable, None),
     );
     let options = SubmitOptions {
         round: Some(RoundNumber::FIRST),
         ..SubmitOptions::default()
     };
+    let error = submit(&client, &device, vec![2; 3]).await.unwrap_err();
+    assert!(error.is_outage(), "{error}");
     (client.submit(device, vec![2; 3], &options).await).unwrap();
-    assert_eq!(mock.count_requests("/catalogue"), 4);
+    assert_eq!(mock.count_requests("/catalogue"), 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_reshape_hides_no_error_of_the_open_rounds_spec() {
+    let (first, directory) = (Mock::new(1), TempDir::new().unwrap());
+    let mock = reshape_task(&first, 9, |spec| spec.dimension = 3);
+    let client = Deployment::new([&mock]).build_client();
+    assert!(client.refresh_specs().await);
+    let device = onesum_protocol::Device::enroll(&onesum_protocol::SigningKey::generate());
+    let device = DeviceFile::create(directory.path().join("foreign.json"), &device);
+    let error = submit(&client, &device.unwrap().into(), vec![2])
+        .await
+        .unwrap_err();
+    assert!(matches!(error, ClientError::ForeignCredential), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

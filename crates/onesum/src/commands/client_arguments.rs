@@ -1,17 +1,21 @@
 //! The arguments that the commands which call aggregators share.
 
+use std::error::Error;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use onesum_client::{
-    Client, ClientError, ClientOptions, Gap, OutcomeFollower, Wait, read_trust_file, select_task,
+    Client, ClientError, ClientOptions, FileError, Gap, OutcomeFollower, Wait, read_trust_file,
+    select_task,
 };
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     DeviceId, FIRST_TASK_NAME, Receipt, RoundNumber, Task, Trust, VerifiedOutcome,
 };
+use onesum_tensors::{EncodeError, TaskMismatch};
 use url::Url;
 
 use crate::progress::ProgressDisplay;
@@ -109,10 +113,24 @@ pub async fn apply_round_spec<T>(
             None => operation(client.fetch_open_round().await?.round.task()).await,
         }
     };
-    match apply_known_spec().await {
-        Err(_) if client.refresh_specs().await => apply_known_spec().await,
-        result => result,
+    let error = match apply_known_spec().await {
+        Err(error) => error,
+        result => return result,
+    };
+    match client.try_refresh_specs().await {
+        Ok(true) => apply_known_spec().await,
+        Err(outage) if error.chain().any(may_depend_on_spec) => {
+            bail!("{error:#}. The task may have been reshaped, but {outage}")
+        }
+        _ => Err(error),
     }
+}
+
+fn may_depend_on_spec(error: &(dyn Error + 'static)) -> bool {
+    error.is::<TaskMismatch>()
+        || error.is::<EncodeError>()
+        || (error.downcast_ref::<FileError>())
+            .is_some_and(|error| error.cause.kind() == ErrorKind::InvalidData)
 }
 
 /// Where the service is.
