@@ -62,6 +62,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [cut-leader-blocks-repair](cut-leader-blocks-repair.md): Nobody repaired a store that only the leader could not reach
 - [dead-nameserver-fails-commands](dead-nameserver-fails-commands.md): A silent first nameserver still failed the operator's commands
 - [dead-nameserver-stops-service](dead-nameserver-stops-service.md): One silent nameserver stopped the service
+- [decoding-ignores-model-clip-norm](decoding-ignores-model-clip-norm.md): Decoding without the model gave a scaled mean
 - [default-task-wraps-sum](default-task-wraps-sum.md): Accepted uploads wrapped the default task's sum
 - [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
 - [different-tensors-count-as-repeated](different-tensors-count-as-repeated.md): Two tensors that swapped their values counted as one update
@@ -408,6 +409,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [two-stores-on-one-host-lose-round](two-stores-on-one-host-lose-round.md): Two stores on one host lost a round with that host
 - [unadopted-ledger-calls-expired-result-lost](unadopted-ledger-calls-expired-result-lost.md): An aggregator on an unadopted snapshot called an expired result lost
 - [unbound-store-blocks-first-build-upgrade](unbound-store-blocks-first-build-upgrade.md): After an upgrade from 1004ca0, no aggregator started if one store had been down
+- [unknown-spec-hides-error](unknown-spec-hides-error.md): A reshape hid the real error of a submission
 - [unmounted-spill-disk-restarts-node](unmounted-spill-disk-restarts-node.md): With the default spill directory, a node restarted at the unmount
 - [unreachable-store-aborts-published-round](unreachable-store-aborts-published-round.md): An unreachable store turned a published round into an abort
 - [unreadable-file-hides-certificate](unreadable-file-hides-certificate.md): One unreadable file hid a round's intact certificate

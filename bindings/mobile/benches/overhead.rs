@@ -177,7 +177,11 @@ impl RustDevice {
             "verify" => assert!(self.verify_files().is_receipt_included),
             _ => drop(black_box(
                 self.schema
-                    .decode(self.verify_files().sum.unwrap().values())
+                    .decode_for_model(
+                        self.verify_files().sum.unwrap().values(),
+                        None,
+                        ModelDigest::NONE,
+                    )
                     .unwrap(),
             )),
         }

@@ -29,7 +29,8 @@ async fn main() -> anyhow::Result<()> {
     let noisy_schema =
         Schema::from_json(&fs::read_to_string(directory.join("noisy/schema.json"))?)?;
     let model = ModelFile::from_bytes(fs::read(directory.join("model.safetensors"))?)?;
-    let tensors = [parse_safetensors(model.as_bytes())?[0].to_tensor()?];
+    let update_file = fs::read(directory.join("update.safetensors"))?;
+    let tensors = [parse_safetensors(&update_file)?[0].to_tensor()?];
 
     for line in std::io::stdin().lines() {
         let line = line?;
@@ -56,11 +57,13 @@ async fn main() -> anyhow::Result<()> {
                 let update = encode(&schema)?.values;
                 print_times(client.submit(device, update, &SubmitOptions::default())).await?;
             }
+            "check" => print_times(client.check_round(round, None, Wait::UntilFinal)).await?,
             "verify" => print_times(fetch_result()).await?,
             "audit" => print_times(client.audit_round(round, None, Wait::UntilFinal)).await?,
             "decode" => {
                 let sum = fetch_result().await?.sum.context("the round was aborted")?;
-                print_times(async { schema.decode(sum.values()) }).await?;
+                print_times(async { schema.decode_for_model(sum.values(), None, model.digest()) })
+                    .await?;
             }
             _ => bail!("unknown feature {feature}"),
         }

@@ -2,7 +2,7 @@
 
 It needs Linux, curl, a release build of the package, `scripts/build-mobile`, and
 `cargo build --release --example time_features`. A cell has the median wall and CPU milliseconds of the
-client. It is empty if the interface lacks the feature.
+client. It is empty if the interface lacks the feature. Two further lines give the traffic of one phone's round.
 
 The Rust and Kotlin sides are processes that read lines of `FEATURE ROUND DEVICE_FILE`, and answer each
 with the wall and CPU seconds, or with an empty line.
@@ -22,16 +22,18 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from phone_bytes import CountingProxy
 
 import onesum
 
 DEVICE_FEATURES = ["check-in", "publish", "download", "encode", "encode-noise", "prepare", "submit"]
-RESULT_FEATURES = ["verify", "audit", "decode"]
+RESULT_FEATURES = ["check", "verify", "audit", "decode"]
 TARGET_DIRECTORY = Path(__file__).parents[3] / "target"
 ONESUM = TARGET_DIRECTORY / "release/onesum"
+JAVA = TARGET_DIRECTORY / "mobile/java"
 WORKERS: list[list[str | Path]] = [
     [TARGET_DIRECTORY / "release/examples/time_features"],
-    [TARGET_DIRECTORY / "mobile/java", "onesum.test.TimeFeatures"],
+    [JAVA, "onesum.test.TimeFeatures"],
 ]
 
 Seconds = list[float]  # Wall time and CPU time, or empty.
@@ -55,7 +57,7 @@ def time_worker(
 
 
 class Benchmark:
-    """One deployment, whose directory also has the inputs. The model doubles as the update."""
+    """One deployment, whose directory also has the inputs. The model is the update in 16 bits."""
 
     def __init__(self, dimension: int, stack: ExitStack) -> None:
         floats = np.random.default_rng().standard_t(3, dimension - 1).astype(np.float32) / 1_000
@@ -63,7 +65,7 @@ class Benchmark:
         create_schema = partial(onesum.Schema, self.tensors, clip=1, clip_norm=5, max_weight=100)
         self.schema = create_schema(noise_multiplier=0)
         self.noisy_schema = create_schema(noise_multiplier=1)
-        self.model = onesum.ModelFile(self.tensors)
+        self.model = onesum.ModelFile(self.tensors, dtype="float16")
         self.cluster = stack.enter_context(onesum.LocalCluster(self.schema, round_seconds=3_600))
         self.client, self.directory = self.cluster.client, self.cluster.directory
         self.client.publish_model(1, self.model)
@@ -71,6 +73,9 @@ class Benchmark:
 
         floats.tofile(self.directory / "tensor.bin")
         (self.directory / "model.safetensors").write_bytes(self.model.to_bytes())
+        (self.directory / "update.safetensors").write_bytes(
+            onesum.ModelFile(self.tensors).to_bytes()
+        )
         (self.directory / "model-digest.txt").write_text(self.model.digest)
         (self.directory / "schema.json").write_text(self.schema.to_json())
         (self.directory / "noisy.json").write_text(self.noisy_schema.to_json())
@@ -125,8 +130,9 @@ class Benchmark:
             "publish": f"publish-model model.safetensors {urls} --round={round_number} "
             "--trainer-key=authority/trainer.key",
             "download": f"{check_in} --model=download",
-            "submit": f"submit model.safetensors {urls} --device={device.path} --receipt=receipt "
+            "submit": f"submit update.safetensors {urls} --device={device.path} --receipt=receipt "
             "--schema=schema.json --model=model.safetensors",
+            "check": f"check {round_number} {urls}",
             "audit": f"result {round_number} {urls} --output=bundle",
             "decode": "verify bundle --schema=schema.json --mean=mean.safetensors",
         }.get(feature)
@@ -148,20 +154,24 @@ class Benchmark:
             "encode-noise": lambda: self.encode_update(self.noisy_schema, device),
             "prepare": lambda: client.prepare_upload(device, update, open_round),
             "submit": lambda: client.submit(device, update),
+            "check": lambda: client.check_round(round_number),
             "verify": lambda: client.fetch_result(round_number),
             "audit": lambda: client.audit_round(round_number),
             "decode": lambda: self.schema.decode(result),
         }
         return time_call(calls[feature])
 
+    def create_device(self, directory_name: str) -> Path:
+        """Uses the directory layout that Kotlin expects."""
+        (self.directory / directory_name).mkdir()
+        path = Path(self.cluster.enroll_devices(1)[0].path)
+        return path.rename(self.directory / directory_name / "device.json")
+
     def time_sample(self, timer: Timer, feature: str) -> Seconds:
-        """Uses a new device, in the directory layout that Kotlin expects."""
-        state_directory = self.directory / "state"
-        state_directory.mkdir()
-        path = Path(self.cluster.enroll_devices(1)[0].path).rename(state_directory / "device.json")
+        path = self.create_device("state")
         round_number = next(self.later_rounds) if feature == "publish" else 1
         seconds = timer(feature, round_number, onesum.Device(path))
-        shutil.rmtree(state_directory)
+        shutil.rmtree(path.parent)
         return seconds
 
     def print_row(self, feature: str, repeat_count: int) -> None:
@@ -196,7 +206,12 @@ def main() -> None:
             benchmark = Benchmark(dimension, stack)
             for feature in DEVICE_FEATURES:
                 benchmark.print_row(feature, arguments.repeats)
+            proxy = stack.enter_context(CountingProxy(benchmark.client.urls[0]))
+            stack.callback(proxy.shutdown)
+            benchmark.create_device("phone")
+            print("To the receipt:", proxy.run_job(JAVA, benchmark.directory, "Saved"))
             benchmark.fill_round(arguments.threads)
+            print("The check:", proxy.run_job(JAVA, benchmark.directory, "Checked"))
             for feature in RESULT_FEATURES:
                 benchmark.print_row(feature, arguments.repeats)
 

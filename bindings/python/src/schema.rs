@@ -227,8 +227,8 @@ impl Schema {
     }
 
     /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It knows neither the task
-    /// nor the member count. `model` is needed if the round's model has its own clip norm.
-    #[pyo3(signature = (sum, *, model = None))]
+    /// nor the member count. `model` is the round's, whose own clip norm scales the floats, or `None`.
+    #[pyo3(signature = (sum, *, model))]
     fn decode_sum(
         &self,
         sum: &Bound<'_, PyAny>,

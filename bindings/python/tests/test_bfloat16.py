@@ -17,7 +17,7 @@ def encode_values(tensors, device):
 
 def test_the_mean_of_bfloat16_arrays_is_float32(device):
     values = encode_values({"weight": np.asfortranarray(ARRAYS["weight"])}, device)
-    mean = SCHEMA.decode_sum(values.astype(np.int64)).tensors["weight"]
+    mean = SCHEMA.decode_sum(values.astype(np.int64), model=None).tensors["weight"]
     assert mean.dtype == np.float32
     np.testing.assert_allclose(mean, VALUES, atol=1e-8)
 

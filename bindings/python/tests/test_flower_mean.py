@@ -147,7 +147,12 @@ def test_a_legacy_metric_may_have_the_name_of_the_weight(device):
     result = FitRes(Status(Code.OK, ""), ndarrays_to_parameters(tensors), 7, {"num_examples": 9})
     reply = Message(recorddict_compat.fitres_to_recorddict(result, True), 1, "train")
     encoder = UpdateEncoder(schema, device, "11" * 32, {}, "num-examples")
-    assert schema.decode_sum(encoder.encode_reply(reply).values.astype(np.int64)).total_weight == 7
+    assert (
+        schema.decode_sum(
+            encoder.encode_reply(reply).values.astype(np.int64), model=None
+        ).total_weight
+        == 7
+    )
     assert not any("num_examples" in record for record in reply.content.values())
 
 
@@ -269,7 +274,7 @@ def test_a_counter_that_the_schema_lacks_is_not_sent_and_keeps_its_value(
     content = RecordDict({"arrays": trained, "metrics": MetricRecord({"num-examples": 1})})
     encoder = UpdateEncoder(schema, device, "11" * 32, floats, "num-examples", frozenset(model))
     update = encoder.encode_reply(Message(content, 1, "train"))
-    change = schema.decode_sum(update.values.astype(np.int64)).tensors
+    change = schema.decode_sum(update.values.astype(np.int64), model=None).tensors
     np.testing.assert_allclose([change[names[0]], change[names[2]]], [[0.25], [0.5]], atol=1e-6)
 
     mock_averager(monkeypatch, _strategy, {name: floats[name] + change[name] for name in floats})

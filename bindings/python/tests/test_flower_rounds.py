@@ -52,7 +52,7 @@ class RecordingClient:
         self._check_schema, self.fetch_schedule = client._check_schema, client.fetch_schedule
 
     def submit(self, device: onesum.Device, update: onesum.EncodedUpdate, **options: Any) -> Any:
-        self.mean = SCHEMA.decode_sum(update.values.astype(np.int64))
+        self.mean = SCHEMA.decode_sum(update.values.astype(np.int64), model=None)
         return self._client.submit(device, update, **options)
 
 

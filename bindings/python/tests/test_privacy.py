@@ -81,7 +81,7 @@ def test_a_round_has_the_stated_noise_and_counts_against_each_budget():
 def test_any_excess_weight_counts_as_max_weight(device):
     schema = onesum.Schema(MODEL, clip=1, max_weight=3, clip_norm=1, noise_multiplier=0.001)
     update = schema.encode(MODEL, weight=2**32, device=device, model=None)
-    assert schema.decode_sum(update.values.astype(np.int64)).total_weight == 3
+    assert schema.decode_sum(update.values.astype(np.int64), model=None).total_weight == 3
 
 
 def test_a_task_cannot_have_another_min_member_count_than_its_noise():

@@ -37,7 +37,7 @@ def replace_last_value(name: str, value: float) -> dict[str, Array]:
 
 
 def test_tensors_keep_their_order_types_and_shapes(device: onesum.Device) -> None:
-    mean = SCHEMA.decode_sum(encode_values(TENSORS, device).astype(">i8"))
+    mean = SCHEMA.decode_sum(encode_values(TENSORS, device).astype(">i8"), model=None)
     assert (list(mean.tensors), mean.total_weight) == (list(TENSORS), 7)
     for name, expected in TENSORS.items():
         assert mean.tensors[name].dtype == expected.dtype
@@ -100,7 +100,7 @@ def test_the_caller_chooses_the_range_and_learns_what_was_clipped(device: onesum
     )
     update = schema.encode(tensors, weight=1, device=device, model=None)
     assert update.clipped_counts == {"narrow": 2, "wide": 1}
-    mean = schema.decode_sum(update.values.astype(np.int64)).tensors
+    mean = schema.decode_sum(update.values.astype(np.int64), model=None).tensors
     np.testing.assert_allclose(mean["narrow"], [-1, 0.5, 1, 1], atol=1e-8)
     np.testing.assert_allclose(mean["wide"], [-4, 0.5, 3, 1], atol=1e-8)
 
@@ -148,7 +148,7 @@ def test_clip_norm_is_in_the_units_of_the_floats(device: onesum.Device) -> None:
     )
     assert pickle.loads(pickle.dumps(schema)).clip_norm == 2.5
     update = schema.encode(tensors, weight=7, device=device, model=None)
-    mean = schema.decode_sum(update.values.astype(np.int64)).tensors
+    mean = schema.decode_sum(update.values.astype(np.int64), model=None).tensors
     assert update.is_clipped
     np.testing.assert_allclose([*mean["first"], *mean["second"]], [1.5, -2], rtol=1e-6)
 
@@ -170,7 +170,7 @@ def test_numpy_copies_nothing_while_encoding_or_decoding(device: onesum.Device) 
     tracemalloc.start()
     _ = (
         schema.encode(tensors, weight=1, device=device, model=None).values,
-        schema.decode_sum(total).tensors,
+        schema.decode_sum(total, model=None).tensors,
     )
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()

@@ -35,7 +35,7 @@ def encode_words(schema, devices, has_typed):
 def measure_accuracy(schema, total, updates, has_typed):
     """Returns the share of honest devices about which the attacker is right."""
     known = np.sum([update.values for update in updates[:DISHONEST_COUNT]], axis=0)
-    mean = schema.decode_sum(total - known)
+    mean = schema.decode_sum(total - known, model=None)
     guesses = mean.tensors["embedding"][:, 0] * mean.total_weight > 0.5
     return np.mean((guesses == has_typed)[DISHONEST_COUNT:])
 

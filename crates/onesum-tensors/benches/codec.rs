@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use onesum_protocol::SigningKey;
+use onesum_protocol::{ModelDigest, SigningKey};
 use onesum_tensors::{Model, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16};
 
 const ELEMENT_COUNT: usize = 2_000_000;
@@ -42,7 +42,11 @@ fn main() {
                 .unwrap()
         };
         let sum: Vec<i64> = encode().values.into_iter().map(i64::from).collect();
-        let decode = || schema.decode(black_box(&sum)).unwrap();
+        let decode = || {
+            schema
+                .decode_for_model(black_box(&sum), None, ModelDigest::NONE)
+                .unwrap()
+        };
         println!(
             "{dtype}, noise_multiplier {noise_multiplier}: encode {:.1?}, decode {:.1?}",
             measure_median(encode),

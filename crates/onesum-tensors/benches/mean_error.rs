@@ -5,7 +5,7 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use onesum_protocol::SigningKey;
+use onesum_protocol::{ModelDigest, SigningKey};
 use onesum_tensors::{DataType, Model, Schema, SchemaParameters, Tensor, TensorSpec, Values};
 use rand::prelude::*;
 
@@ -89,7 +89,9 @@ fn measure_error(schema: &Schema, nonzero_count: usize) -> (f64, f64) {
     if is_noisy {
         sum[FLOAT_COUNT * usize::from(runs[runs.len() - 1].0.len() == 1)] = i64::MAX;
     }
-    let mean = schema.decode_round(&sum, SAMPLE_COUNT.into()).unwrap();
+    let mean = schema
+        .decode_for_model(&sum, Some(SAMPLE_COUNT.into()), ModelDigest::NONE)
+        .unwrap();
     let Values::Float64(mean) = &mean.tensors[0].values else {
         panic!("the mean is not float64");
     };

@@ -45,26 +45,12 @@ impl Schema {
         Ok(())
     }
 
-    /// Like [`Self::decode_round`], for a sum whose member count is unknown. With noise, it
-    /// estimates that count from the tensors.
-    pub fn decode(&self, sum: &[i64]) -> Result<WeightedMean, DecodeError> {
-        self.decode_for_model(sum, None, ModelDigest::NONE)
-    }
-
     /// Divides `sum` by the total weight that it contains, up to the most that `member_count`
     /// members can have; a version 1 sum beyond that has no mean. Integer means are exact, rounded
     /// to the nearest integer with ties to even.
     ///
-    /// A round whose model has its own clip norm needs [`Self::decode_for_model`].
-    pub fn decode_round(
-        &self,
-        sum: &[i64],
-        member_count: u32,
-    ) -> Result<WeightedMean, DecodeError> {
-        self.decode_for_model(sum, Some(member_count), ModelDigest::NONE)
-    }
-
-    /// Like [`Self::decode_round`] or [`Self::decode`], for a round whose outcome names `model`.
+    /// Without `member_count`, a schema with noise estimates it from the tensors. `model` is the one that the
+    /// round's outcome names. It has no default, since its own clip norm scales the floats.
     pub fn decode_for_model(
         &self,
         sum: &[i64],

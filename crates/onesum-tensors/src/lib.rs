@@ -22,7 +22,7 @@
 //! let (first, second) = (encode(&[1.0, 0.0], 300)?, encode(&[2.0, 0.0], 100)?);
 //! let sum: Vec<i64> = first.values.iter().zip(&second.values).map(|(&a, &b)| i64::from(a) + i64::from(b)).collect();
 //!
-//! let mean = schema.decode(&sum)?;
+//! let mean = schema.decode_for_model(&sum, Some(2), first.model_digest())?;
 //! let Values::Float64(bias) = &mean.tensors[0].values else { unreachable!() };
 //! assert!((bias[0] - 1.25).abs() < 1e-7);
 //! # Ok::<(), Box<dyn std::error::Error>>(())

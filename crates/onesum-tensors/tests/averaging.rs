@@ -2,7 +2,7 @@
 
 mod support;
 
-use onesum_protocol::{Digest, SigningKey, ValueType};
+use onesum_protocol::{Digest, ModelDigest, SigningKey, ValueType};
 use onesum_tensors::DataType::{Float16, Float32, Float64, Int32, Int64};
 use onesum_tensors::{
     DecodeError, EncodeError, Model, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16,
@@ -67,7 +67,13 @@ fn add_updates<'a>(
 }
 
 fn decode_first_floats(schema: &Schema, sum: &[i64]) -> Vec<f64> {
-    match schema.decode(sum).unwrap().tensors.remove(0).values {
+    match schema
+        .decode_for_model(sum, None, ModelDigest::NONE)
+        .unwrap()
+        .tensors
+        .remove(0)
+        .values
+    {
         Values::Float64(values) => values.into_owned(),
         values => panic!("expected float64, got {}", values.dtype()),
     }
@@ -107,7 +113,9 @@ fn parameters_buffers_and_scalars_keep_their_types_shapes_and_order() {
     let (schema, mut tensors) = build_model();
     let compute_mean = |schema: &Schema, tensors: &Vec<Tensor>| {
         let sum = add_updates(schema, [(tensors.clone(), 100), (tensors.clone(), 99)]);
-        let mean = schema.decode(&sum).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, None, ModelDigest::NONE)
+            .unwrap();
         (mean.tensors, mean.total_weight)
     };
     assert_eq!(
@@ -230,7 +238,11 @@ fn clipped_values_are_counted_per_tensor() {
     assert_eq!(update.clipped_counts, [("narrow".into(), 2)]);
     assert_eq!(update.count_clipped(), 2);
     let mean = schema
-        .decode(&add_updates(&schema, [(tensors.to_vec(), 1)]))
+        .decode_for_model(
+            &add_updates(&schema, [(tensors.to_vec(), 1)]),
+            None,
+            ModelDigest::NONE,
+        )
         .unwrap();
     assert_eq!(
         mean.tensors[0].values,
@@ -284,7 +296,9 @@ fn extreme_values_and_weights_never_wrap_at_any_width() {
             let max_weight = schema.parameters().max_weight;
             let mut sum = add_updates(&schema, [(tensors.clone(), max_weight)]);
             sum.iter_mut().for_each(|value| *value *= 500_000);
-            let mean = schema.decode(&sum).unwrap();
+            let mean = schema
+                .decode_for_model(&sum, None, ModelDigest::NONE)
+                .unwrap();
             assert_eq!(
                 (&mean.tensors[1], mean.total_weight),
                 (&tensors[1], 500_000 * u64::from(max_weight))
@@ -336,7 +350,9 @@ fn integer_means_with_large_example_counts_are_exact() {
             .iter()
             .map(|&(value, weight)| (vec![Tensor::new("n", [], vec![value])], weight)),
     );
-    let mean = schema.decode(&sum).unwrap();
+    let mean = schema
+        .decode_for_model(&sum, None, ModelDigest::NONE)
+        .unwrap();
     let total_weight: i128 = members.iter().map(|&(_, weight)| i128::from(weight)).sum();
     let total: i128 = members
         .iter()
@@ -468,7 +484,7 @@ fn rounding_errors_do_not_drift_over_hundreds_of_rounds() {
 fn an_array_of_another_length_is_refused() {
     let schema = build_schema(16, 1, 1.0, &[TensorSpec::new("w", Float32, [2])]);
     assert_eq!(
-        schema.decode(&[1]),
+        schema.decode_for_model(&[1], None, ModelDigest::NONE),
         Err(DecodeError::WrongLength {
             expected: 3,
             actual: 1
@@ -493,7 +509,9 @@ fn every_sum_decodes_to_values_within_the_limits() {
                     values[rng.random_range(0..4)] >> (rng.random_range(0..3) * 30)
                 };
                 let sum: Vec<_> = (0..schema.dimension()).map(|_| draw_value()).collect();
-                let mean = schema.decode_round(&sum, 1_000).unwrap();
+                let mean = schema
+                    .decode_for_model(&sum, Some(1_000), ModelDigest::NONE)
+                    .unwrap();
                 assert!(mean.total_weight <= 1_000 * 60_000);
                 let floats = decode_first_floats(&schema, &sum);
                 assert!(floats.iter().all(|value| value.abs() <= 0.5), "{floats:?}");
@@ -510,7 +528,9 @@ fn a_round_without_weight_has_a_mean_of_zero() {
     ];
     let schema = build_version_1_schema(32, 1, 1.0, &specs);
     for weight in [0, -1, i64::MIN] {
-        let mean = schema.decode(&[weight, 5, 5, 5]).unwrap();
+        let mean = schema
+            .decode_for_model(&[weight, 5, 5, 5], None, ModelDigest::NONE)
+            .unwrap();
         assert_eq!(mean.total_weight, 0);
         assert_eq!(mean.tensors[0].values, vec![0.0_f64].into());
         assert_eq!(mean.tensors[1].values, vec![0_i32].into());
@@ -524,7 +544,9 @@ fn a_version_1_sum_with_more_weight_than_its_members_can_have_has_no_mean() {
     let mut sum = add_updates(&schema, (0..1_000).map(build_member));
     for (weight_sum, expected) in [(60_060_000, 60_060_000), (60_060_001, 0), (i64::MAX, 0)] {
         sum[0] = weight_sum;
-        let mean = schema.decode_round(&sum, 1_001).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, Some(1_001), ModelDigest::NONE)
+            .unwrap();
         assert_eq!(mean.total_weight, expected);
         assert_eq!(mean.tensors[0].values == vec![0.0].into(), expected == 0);
     }
@@ -553,7 +575,13 @@ fn weights_far_below_max_weight_give_the_right_mean() {
     // Rotated floats have at most 29 bits.
     for (schema, tolerance) in [(convert_to_version_2(&schema), 1e-6), (schema, 8e-6)] {
         let sum = add_updates(&schema, (0..1_000).map(build_member));
-        assert_eq!(schema.decode(&sum).unwrap().total_weight, 2_000);
+        assert_eq!(
+            schema
+                .decode_for_model(&sum, None, ModelDigest::NONE)
+                .unwrap()
+                .total_weight,
+            2_000
+        );
         for mean in decode_first_floats(&schema, &sum) {
             assert!((mean + 0.0125).abs() < tolerance, "{mean}");
         }
@@ -607,7 +635,13 @@ fn integers_that_exceed_a_run_of_scalars_give_a_task_of_integers() {
             _ => Tensor::new("w", [2], vec![0.0; 2]),
         }));
         let sum = add_updates(&schema, [(tensors.clone(), 3), (tensors.clone(), 2)]);
-        assert_eq!(schema.decode(&sum).unwrap().tensors, tensors);
+        assert_eq!(
+            schema
+                .decode_for_model(&sum, None, ModelDigest::NONE)
+                .unwrap()
+                .tensors,
+            tensors
+        );
     }
 }
 

@@ -3,7 +3,7 @@
 mod support;
 
 use onesum_crypto::MAX_CLIENTS;
-use onesum_protocol::{SigningKey, Task};
+use onesum_protocol::{ModelDigest, SigningKey, Task};
 use onesum_tensors::DataType::{Float64, Int32};
 use onesum_tensors::{Model, Schema, SchemaParameters, Tensor, TensorSpec, Values};
 use rand::rngs::StdRng;
@@ -69,7 +69,9 @@ fn encode_update(schema: &Schema, floats: &[f64], integer: i32, weight: u32) -> 
 }
 
 fn decode_sum(schema: &Schema, sum: &[i64]) -> (Vec<f64>, i32) {
-    let mean = schema.decode_round(sum, HONEST_COUNT + 1).unwrap();
+    let mean = schema
+        .decode_for_model(sum, Some(HONEST_COUNT + 1), ModelDigest::NONE)
+        .unwrap();
     match (&mean.tensors[0].values, &mean.tensors[1].values) {
         (Values::Float64(floats), Values::Int32(integers)) => (floats.to_vec(), integers[0]),
         _ => panic!("{mean:?}"),

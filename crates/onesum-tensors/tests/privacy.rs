@@ -6,7 +6,7 @@ mod support;
 use std::collections::BTreeMap;
 
 use onesum_crypto::MAX_CLIENTS;
-use onesum_protocol::{SigningKey, Update};
+use onesum_protocol::{ModelDigest, SigningKey, Update};
 use onesum_tensors::{
     DataType, EncodeError, EncodedUpdate, EncodedValues, Guarantee, Model, Schema,
     SchemaParameters, Tensor, TensorSpec, Values, WeightedMean,
@@ -91,7 +91,9 @@ fn the_mean_is_unbiased_and_has_the_stated_noise() {
         let mut sum = add_updates(|_| encode_update(&schema, &floats, 1.0, MAX_WEIGHT).unwrap());
         // A larger weight counts as the most that the members can have, which removes its noise.
         sum[weight_index] *= 2;
-        let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, Some(MEMBER_COUNT), ModelDigest::NONE)
+            .unwrap();
 
         let errors = || get_floats(&mean).iter().map(|mean| mean - value);
         let deviation =
@@ -109,7 +111,9 @@ fn metrics_and_the_weight_are_averaged_with_and_without_noise() {
             let (float, loss, weight) = [(5.0, 99.0, 10), (0.0, 2.0, 40)][index as usize % 2];
             encode_update(&schema, &[float; 4], loss, weight).unwrap()
         });
-        let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, Some(MEMBER_COUNT), ModelDigest::NONE)
+            .unwrap();
         let tolerance = 1e-4 + noise_multiplier / 8.0;
         assert!((mean.total_weight as f64 / 25_000.0 - 1.0).abs() < tolerance);
         assert!(
@@ -260,7 +264,10 @@ fn one_upload_cannot_cancel_the_weight_of_many_members() {
             .unwrap();
         let mut sum = vec![0; schema.dimension()];
         sum[weight_index] = 3 * bound as i64;
-        let total_weight = schema.decode(&sum).unwrap().total_weight;
+        let total_weight = schema
+            .decode_for_model(&sum, None, ModelDigest::NONE)
+            .unwrap()
+            .total_weight;
         assert!(total_weight < 100 * u64::from(MAX_WEIGHT), "{total_weight}");
     }
 }
@@ -344,11 +351,19 @@ fn a_weight_that_noise_explains_gives_no_mean() {
         ] {
             let mut sum = full_sum.clone();
             sum[weight_index] = sum[weight_index] * percentage / 100;
-            let mean = schema.decode_round(&sum, member_count).unwrap();
+            let mean = schema
+                .decode_for_model(&sum, Some(member_count), ModelDigest::NONE)
+                .unwrap();
             assert_eq!(mean.total_weight > 0, has_mean, "{percentage}%: {mean:?}");
             assert_eq!(get_floats(&mean) != [0.0; 4], has_mean, "{mean:?}");
         }
-        assert!(schema.decode(&full_sum).unwrap().total_weight > 0);
+        assert!(
+            schema
+                .decode_for_model(&full_sum, None, ModelDigest::NONE)
+                .unwrap()
+                .total_weight
+                > 0
+        );
     }
 }
 
@@ -357,7 +372,9 @@ fn a_full_weight_gives_a_mean_under_any_noise() {
     for (schema, weight_index, _) in list_versions(4, 100.0) {
         let mut sum = vec![0; schema.dimension()];
         sum[weight_index] = i64::MAX;
-        let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, Some(MEMBER_COUNT), ModelDigest::NONE)
+            .unwrap();
         assert_eq!(mean.total_weight, u64::from(MEMBER_COUNT * MAX_WEIGHT));
     }
 }
@@ -367,11 +384,23 @@ fn without_a_member_count_the_tensors_show_how_much_noise_the_weight_has() {
     for (schema, weight_index, _) in list_versions(20_000, 5.0) {
         let mut sum =
             add_updates(|_| encode_update(&schema, &[0.0; 20_000], 0.0, MAX_WEIGHT).unwrap());
-        assert!(schema.decode(&sum).unwrap().total_weight > 0);
+        assert!(
+            schema
+                .decode_for_model(&sum, None, ModelDigest::NONE)
+                .unwrap()
+                .total_weight
+                > 0
+        );
         // The noise of 144,000 members, of which the weight is about two standard deviations.
         for (index, value) in sum.iter_mut().enumerate() {
             *value *= if index == weight_index { 1 } else { 12 };
         }
-        assert_eq!(schema.decode(&sum).unwrap().total_weight, 0);
+        assert_eq!(
+            schema
+                .decode_for_model(&sum, None, ModelDigest::NONE)
+                .unwrap()
+                .total_weight,
+            0
+        );
     }
 }

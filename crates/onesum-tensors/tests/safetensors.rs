@@ -1,6 +1,6 @@
 //! Safetensors files, and tensors of type `bfloat16`.
 
-use onesum_protocol::SigningKey;
+use onesum_protocol::{ModelDigest, SigningKey};
 use onesum_tensors::{
     DataType, Model, RawTensor, SafetensorsError, Schema, SchemaParameters, Tensor, TensorSpec,
     Values, bf16, format_safetensors, hash_safetensors, parse_safetensors,
@@ -82,7 +82,13 @@ fn the_mean_of_bfloat16_tensors_is_float32() {
         .iter()
         .map(|&value| value.into())
         .collect();
-    let Values::Float32(mean) = schema.decode(&sum).unwrap().tensors.remove(0).values else {
+    let Values::Float32(mean) = schema
+        .decode_for_model(&sum, None, ModelDigest::NONE)
+        .unwrap()
+        .tensors
+        .remove(0)
+        .values
+    else {
         panic!("the mean is not float32");
     };
     for (mean, expected) in mean.iter().zip([0.5, -0.25, 0.0078125]) {

@@ -1,6 +1,7 @@
 // The system and the rest of the app around the Android sample of docs/mobile.md, which scripts/build-mobile extracts.
 //
-// Usage: JobPhone DIRECTORY. It prints each event. A line on standard input stops the running worker.
+// Usage: JobPhone DIRECTORY. It installs the file `credential` if there is one, and prints each event.
+// A line on standard input stops the running worker.
 @file:JvmName("JobPhone")
 
 package onesum.test
@@ -9,6 +10,10 @@ import androidx.work.WorkManager
 import java.io.File
 import kotlin.concurrent.thread
 import onesum.JobEvent
+import onesum.Participant
+import onesum.ParticipantConfig
+import onesum.UrlConnectionStack
+import onesum.runTransfer
 
 private lateinit var appDirectory: File
 
@@ -30,6 +35,10 @@ fun logEvent(event: JobEvent) =
 fun main(arguments: Array<String>) {
     appDirectory = File(arguments[0])
     val app = KeyboardApp().apply { rootDirectory = appDirectory }
+    appDirectory.resolve("credential").takeIf { it.exists() }?.let { file ->
+        val config = ParticipantConfig(app.noBackupFilesDir.resolve("onesum").path, appDirectory.resolve("trust.toml").readText(), aggregatorUrls)
+        Participant(config).use { it.runTransfer(UrlConnectionStack(it.getTask()), it.installCredential(file.readBytes())) }
+    }
     app.onCreate()
     val workManager = WorkManager.getInstance(app)
     thread(isDaemon = true) { generateSequence(::readLine).forEach { _ -> workManager.stopWorker() } }

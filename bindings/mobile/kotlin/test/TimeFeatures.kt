@@ -41,6 +41,11 @@ fun main(arguments: Array<String>) {
                     encode().use { update ->
                         printTimes { participant.awaitRound(stack).use { participant.runTransfer(stack, participant.prepareUpdate(it, update)) } }
                     }
+                "check" ->
+                    printTimes {
+                        participant.runTransfer(stack, participant.downloadSample(round.toULong()))
+                        participant.checkRound(round.toULong())
+                    }
                 "verify", "audit" -> printTimes { participant.awaitResult(stack, round.toULong(), fullAudit = feature == "audit").close() }
                 "decode" ->
                     participant.awaitResult(stack, round.toULong()).use { result ->

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_mobile::{FailureCause, JobEvent, JobRun, JobStep};
 use onesum_protocol::api::ErrorCode;
-use onesum_tensors::{Schema, Values};
+use onesum_tensors::{Schema, SchemaParameters, Values};
 
 use crate::job_service::{Job, ROUND_DURATION, TIME_LIMIT, train_model};
 use crate::privacy::create_noisy_app;
@@ -73,7 +73,8 @@ impl Job {
         };
         let result = files.verify(&self.task.trust, ROUND, None).unwrap();
         let sum = result.sum.unwrap();
-        (build_schema(ELEMENT_COUNT).decode(sum.values())).unwrap()
+        (build_schema(ELEMENT_COUNT).decode_for_model(sum.values(), None, self.model.digest()))
+            .unwrap()
     }
 }
 
@@ -242,6 +243,30 @@ fn a_spent_privacy_budget_ends_the_run_before_a_reservation_or_a_training() {
             ..
         }]
     ));
+}
+
+#[test]
+fn a_task_needs_neither_tensors_nor_models() {
+    let parameters = SchemaParameters {
+        tensors: Vec::new(),
+        metrics: [("loss".into(), 10.0)].into(),
+        ..build_schema(1).parameters().clone()
+    };
+    for has_models in [true, false] {
+        let schema = Schema::new(parameters.clone()).unwrap();
+        let mut job = Job::new(App::create_with_schema(schema));
+        job.has_models = has_models;
+        job.train = |training| {
+            training.set_metric("loss".into(), 2.5);
+            Ok(())
+        };
+        job.complete_run();
+        assert_eq!(job.events, [build_saved_event(ROUND.0, false)]);
+        assert_eq!(
+            job.count_requests("GET", "/models/"),
+            usize::from(has_models)
+        );
+    }
 }
 
 #[test]

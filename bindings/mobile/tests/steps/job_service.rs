@@ -36,6 +36,7 @@ pub struct Job {
     /// If set, only the next round selects the device, and opens after this time.
     pub next_round_in: Option<Duration>,
     pub model: ModelFile,
+    pub has_models: bool,
     pub publication: Option<Publication>,
     pub fault: Fault,
     pub train: fn(&Training) -> Result<(), String>,
@@ -72,6 +73,7 @@ impl Job {
             open_round: ROUND,
             next_round_in: None,
             model: ModelFile::from_tensors([&tensor], "settings").unwrap(),
+            has_models: true,
             publication: None,
             fault: Box::new(|_| None),
             train: train_model,
@@ -159,6 +161,13 @@ impl Job {
         names
     }
 
+    fn get_model_digest(&self) -> ModelDigest {
+        match self.has_models {
+            true => self.model.digest(),
+            false => ModelDigest::NONE,
+        }
+    }
+
     fn serve_request(&mut self, request: HttpRequest) -> Option<HttpReply> {
         self.elapsed += request.delay;
         let reply = (self.fault)(&request).unwrap_or_else(|| Some(self.build_reply(&request)));
@@ -190,7 +199,7 @@ impl Job {
         } else if url.contains("/models/") {
             self.model.as_bytes().to_vec()
         } else if url.ends_with("/current") {
-            announce_model(task, self.open_round, self.model.digest())
+            announce_model(task, self.open_round, self.get_model_digest())
         } else if let Some((path, _)) = url.split_once("/updates/") {
             let round = path.rsplit('/').next().unwrap().parse().unwrap();
             if request.method == "PUT" {
@@ -233,13 +242,15 @@ impl Job {
                 is_later,
             ),
         ];
-        let models: BTreeMap<_, ModelDigest> =
-            (rounds.iter().map(|one| (one.round, self.model.digest()))).collect();
+        let models: BTreeMap<_, ModelDigest> = (rounds
+            .iter()
+            .map(|one| (one.round, self.get_model_digest())))
+        .collect();
         let reply = CheckInReply {
             spec_version: 1,
             needs_confirmation: false,
             task_digest: self.task.trust.task.digest(),
-            has_models: true,
+            has_models: self.has_models,
             round_duration_ms: ROUND_DURATION.as_millis() as u64,
             elapsed_ms: self.elapsed.as_millis() as u64,
             pending_round: ROUND.advance_by(self.publication.is_some().into()),

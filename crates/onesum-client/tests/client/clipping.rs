@@ -1,6 +1,7 @@
 //! Encoded tensors in a task with a norm bound.
 
 use onesum_client::{ClientError, MemoryDevice, prepare_upload};
+use onesum_protocol::ModelDigest;
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, MemberList, RoundNumber, Submission};
 use onesum_tensors::{Model, Schema, Tensor, Values, WeightedMean};
@@ -44,7 +45,12 @@ fn compute_mean(
     let sum = outcome.open_rows(round.task(), &result).unwrap();
     let is_clipped = submissions.last().unwrap().is_clipped;
     let schema = schema.clone().accept_unbounded_weight(true);
-    Ok((schema.decode(&sum).unwrap(), is_clipped))
+    Ok((
+        schema
+            .decode_for_model(&sum, None, ModelDigest::NONE)
+            .unwrap(),
+        is_clipped,
+    ))
 }
 
 fn compute_mixed_mean(norm_bound: u64) -> Result<(WeightedMean, bool), ClientError> {

@@ -1,6 +1,7 @@
 //! Tasks with a schema that an earlier release created.
 
 use onesum_client::npy;
+use onesum_protocol::ModelDigest;
 use onesum_tensors::{DecodeError, Schema, TaskMismatch, format_safetensors};
 
 use crate::support::Workspace;
@@ -15,12 +16,12 @@ fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
     workspace.expect_success("verify bundle --trust task/trust.toml");
     let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
     assert_eq!(
-        schema.decode_round(&sum, 1_000),
+        schema.decode_for_model(&sum, Some(1_000), ModelDigest::NONE),
         Err(DecodeError::UnboundedWeight)
     );
     let mean = schema
         .accept_unbounded_weight(true)
-        .decode_round(&sum, 1_000)
+        .decode_for_model(&sum, Some(1_000), ModelDigest::NONE)
         .unwrap();
     let expected = workspace.read_text("mean.txt");
     assert_eq!(format!("{mean:?}\n").replace(", metrics: {}", ""), expected);
@@ -67,7 +68,9 @@ fn a_schema_of_each_build_of_release_0_3_matches_its_task_and_decodes_the_same_m
         schema.check_task(&workspace.read_trust().task).unwrap();
         assert_eq!(Schema::from_json(&schema.to_json()).as_ref(), Ok(&schema));
         let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
-        let mean = schema.decode_round(&sum, 1_001).unwrap();
+        let mean = schema
+            .decode_for_model(&sum, Some(1_001), ModelDigest::NONE)
+            .unwrap();
         let [actual, expected] = [format!("{mean:?}\n"), workspace.read_text("mean.txt")]
             .map(|text| text.replace(", metrics: {}", ""));
         assert_eq!(actual, expected);

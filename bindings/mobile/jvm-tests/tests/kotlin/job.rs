@@ -253,14 +253,12 @@ fn both_samples_follow_new_keys_and_a_new_replica_with_their_first_trust_file() 
             || phones[1].has_printed("saved 1")
     });
     phones[1].restart();
-    phones
-        .iter()
-        .for_each(|phone| phone.wait_for_line("saved 1"));
-    let line = service.complete_round(1, &model, 2);
     for phone in &mut phones {
-        phone.wait_for_line(&line);
+        phone.wait_for_line("saved 1");
         phone.kill();
     }
+    // The phones check this round, and its receipt, only under the later chain and policy.
+    let first_line = service.complete_round(1, &model, 2);
 
     service.run_command("rotate-receipt-key task");
     service.run_command("rotate-receipt-key task --activate");
@@ -277,13 +275,11 @@ fn both_samples_follow_new_keys_and_a_new_replica_with_their_first_trust_file() 
     });
     assert!(replacement.wait().unwrap().success());
     let enroller = Enroller::open(service.cluster.get_directory()).unwrap();
-    let devices = phones.each_mut().map(|phone| {
-        let path = phone.get_state_directory().join("device.json");
-        let credential = enroller.issue_credential(DeviceFile::read_public_key(&path).unwrap());
-        let device = DeviceFile::install_credential(&path, credential.unwrap());
+    for phone in &mut phones {
+        let key = DeviceFile::read_public_key(phone.get_state_directory().join("device.json"));
+        phone.deliver_credential(&enroller.issue_credential(key.unwrap()).unwrap());
         phone.restart();
-        device.unwrap()
-    });
+    }
 
     let model = service.publish_model(2);
     phones
@@ -291,8 +287,10 @@ fn both_samples_follow_new_keys_and_a_new_replica_with_their_first_trust_file() 
         .for_each(|phone| phone.wait_for_line("saved 2"));
     let line = service.abort_round(2, &model, 2);
     let first_trust = service.cluster.get_trust();
-    for (phone, file) in phones.iter().zip(devices) {
+    for phone in &phones {
+        phone.wait_for_line(&first_line);
         phone.wait_for_line(&line);
+        let file = DeviceFile::open(phone.get_state_directory().join("device.json")).unwrap();
         let receipt = (service.client).fetch_receipt(RoundNumber(2), file.device().id());
         let receipt = service.runtime.block_on(receipt).unwrap().unwrap();
         assert!(receipt.verify(&first_trust.receipt_keys).is_err());

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use onesum_cluster::{Cluster, Role};
+use onesum_protocol::{Credential, Document};
 use onesum_testing::wait_until;
 
 use crate::support::jvm::build_target_path;
@@ -79,6 +80,11 @@ impl JobPhone {
     /// Has the system stop the current run, as when the phone is unplugged.
     pub fn stop_run(&mut self) {
         writeln!(self.process.as_ref().unwrap().stdin.as_ref().unwrap()).unwrap();
+    }
+
+    /// The app installs it at its next launch.
+    pub fn deliver_credential(&self, credential: &Credential) {
+        fs::write(self.directory.join("credential"), credential.to_bytes()).unwrap();
     }
 
     pub fn get_state_directory(&self) -> PathBuf {

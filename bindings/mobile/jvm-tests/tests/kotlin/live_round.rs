@@ -134,7 +134,7 @@ fn killed_phones_join_a_published_round() {
         add_update(&mut expected_sum, &update);
     }
     let expected_mean = schema
-        .decode(&expected_sum)
+        .decode_for_model(&expected_sum, None, MODEL.digest())
         .unwrap()
         .tensors
         .remove(0)

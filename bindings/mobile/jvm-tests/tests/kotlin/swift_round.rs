@@ -116,7 +116,12 @@ fn swift_phones_join_a_published_round() {
             &encode_tensor(&schema, &tensor, phone.weight, file.device()),
         );
     }
-    let expected = schema.decode(&sum).unwrap().tensors.remove(0).values;
+    let expected = schema
+        .decode_for_model(&sum, None, MODEL.digest())
+        .unwrap()
+        .tensors
+        .remove(0)
+        .values;
     for (phone, _) in &phones {
         assert!(phone.read_output::<u8>("mean.bin") == expected.as_bytes());
     }

@@ -54,7 +54,7 @@ class Averager:
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
         client._check_schema(schema)
         # A schema that decodes no sum must fail before the nodes train.
-        schema.decode_sum(np.zeros(schema.dimension, np.int64))
+        schema.decode_sum(np.zeros(schema.dimension, np.int64), model=None)
         self._client = client
         self._schema = schema
         self._train_seconds = train_seconds or 0

@@ -58,7 +58,9 @@ class UpdateEncoder:
 
     def encode_zero(self) -> EncodedUpdate:
         """Returns the update of weight 0, which has the schema's noise like any other."""
-        zeros = self.schema.decode_sum(np.zeros(self.schema.dimension, np.int64)).tensors
+        zeros = self.schema.decode_sum(
+            np.zeros(self.schema.dimension, np.int64), model=None
+        ).tensors
         return self._encode_update(zeros, 0, dict.fromkeys(self._list_metric_names(), 0))
 
     def _encode_update(
