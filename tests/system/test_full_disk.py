@@ -41,6 +41,7 @@ def test_results_expire_on_a_full_disk(create_deployment, monkeypatch, tmp_path,
     fill_disk(filler)
     wait_until(lambda: not any(storage.glob("blobs-*/results/[12]/*")), "rounds 1 and 2 expire")
 
+    deployment.wait_until_ready()
     filler.unlink()
     deployment.wait_until_ready()
     deployment.publish_round()

@@ -111,6 +111,11 @@ impl WeightedMean {
         self.0.metrics.clone().into_iter().collect()
     }
 
+    /// Returns the standard error of each metric.
+    pub fn get_metric_standard_errors(&self) -> HashMap<String, f64> {
+        self.0.metric_standard_errors.clone().into_iter().collect()
+    }
+
     /// Writes a tensor with the schema's type, or `float32` for `bfloat16`, in the layout that
     /// `addTensor` takes. `output` must have exactly the tensor's size.
     pub fn copy_tensor(&self, name: &str, output: &mut [u8]) -> Result<(), OnesumError> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use onesum_client::authority::{AUTHORITY_DIRECTORY, CredentialIssuer, ENROLMENT_KEY_FILE};
 use onesum_client::{ClientOptions, DeviceFile, DeviceStore, TrainingToken, enroll_device};
 use onesum_protocol::{Credential, DeviceId, Document, SigningKey};
 use pyo3::exceptions::PyValueError;
@@ -139,15 +140,18 @@ impl Device {
     }
 }
 
-/// The enrolment authority of the deployment in a directory from `onesum init`.
+/// The enrolment authority of the deployment in a directory from `onesum init`. Opening it needs the
+/// `onesum` command, which checks the deployment.
 #[pyclass(frozen, module = "onesum")]
-pub(crate) struct Enroller(onesum_cluster::Enroller);
+pub(crate) struct Enroller(CredentialIssuer);
 
 #[pymethods]
 impl Enroller {
     #[new]
     pub fn new(py: Python<'_>, directory: PathBuf) -> PyResult<Self> {
-        let enroller = py.detach(|| onesum_cluster::Enroller::open(&directory));
+        (py.import("onesum._command")?).call_method1("check_enrolment", (&directory,))?;
+        let path = directory.join(AUTHORITY_DIRECTORY).join(ENROLMENT_KEY_FILE);
+        let enroller = py.detach(|| CredentialIssuer::read_keys(&path));
         let enroller = enroller.map_err(|error| FileError::new_err(error.to_string()))?;
         Ok(Self(enroller))
     }
@@ -157,7 +161,8 @@ impl Enroller {
         let device_key = public_key.trim().parse().map_err(|_| {
             PyValueError::new_err("public_key is invalid; expected 64 hexadecimal digits")
         })?;
-        let credential = self.0.issue_credential(device_key).into_py_result()?;
+        let credential = (self.0.issue_credential(device_key))
+            .map_err(|error| PyValueError::new_err(error.to_string()))?;
         Ok(credential.to_bytes())
     }
 

@@ -169,15 +169,6 @@ impl IntoPyErr for RustFileError {
     }
 }
 
-impl IntoPyErr for onesum_cluster::ClusterError {
-    fn into_py_err(self) -> PyErr {
-        match self.is_usage_error() {
-            true => PyValueError::new_err(self.to_string()),
-            false => ClusterError::new_err(self.to_string()),
-        }
-    }
-}
-
 impl IntoPyErr for onesum_training::LineageError {
     fn into_py_err(self) -> PyErr {
         match self {

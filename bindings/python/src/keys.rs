@@ -3,8 +3,7 @@
 use std::env;
 use std::path::{self, Path, PathBuf};
 
-use onesum_client::read_key_file;
-use onesum_cluster::layout;
+use onesum_client::{authority, read_key_file};
 use onesum_protocol::SigningKey;
 use pyo3::prelude::*;
 
@@ -12,14 +11,14 @@ use crate::errors::{CredentialError, IntoPyResult};
 
 pub(crate) const TRAINER_KEY: KeyRole = KeyRole {
     purpose: "assigning a model to a round",
-    file_name: layout::TRAINER_KEY_FILE,
+    file_name: authority::TRAINER_KEY_FILE,
     variable: "ONESUM_TRAINER_KEY",
     argument: "trainer_key",
 };
 
 pub(crate) const DELEGATE_KEY: KeyRole = KeyRole {
     purpose: "changing a task",
-    file_name: layout::DELEGATE_KEY_FILE,
+    file_name: authority::DELEGATE_KEY_FILE,
     variable: "ONESUM_DELEGATE_KEY",
     argument: "delegate_key",
 };
@@ -33,8 +32,8 @@ pub(crate) struct KeyRole {
 
 impl KeyRole {
     /// Returns the key's path in the deployment at `directory`.
-    pub fn build_path(&self, directory: &Path) -> PathBuf {
-        (directory.join(layout::AUTHORITY_DIRECTORY)).join(self.file_name)
+    fn build_path(&self, directory: &Path) -> PathBuf {
+        (directory.join(authority::AUTHORITY_DIRECTORY)).join(self.file_name)
     }
 
     /// Returns `argument`, or the path in the environment, or the key of the deployment that holds `trust`.

@@ -5,7 +5,6 @@
 
 mod arrays;
 mod client;
-mod cluster;
 mod device;
 mod errors;
 mod follower;
@@ -28,7 +27,6 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client,
-        cluster::LocalCluster,
         device::{Device, Enroller, enroll_simulated_devices},
         follower::Follower,
         lineage::{AdaptiveClipping, FedAdam, FedAvg, Lineage, Optimizer, TrainingStep},

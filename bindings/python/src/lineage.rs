@@ -124,6 +124,8 @@ pub(crate) struct TrainingStep {
     total_weight: u64,
     /// The weighted mean of each metric.
     metrics: BTreeMap<String, f64>,
+    /// The standard error of each metric. It is an upper bound unless the schema has the metric `NAME_squared`.
+    metric_standard_errors: BTreeMap<String, f64>,
 }
 
 #[pymethods]
@@ -151,6 +153,7 @@ impl TrainingStep {
     fn add_mean(&mut self, mean: Option<WeightedMean>) {
         if let Some(mean) = mean {
             (self.total_weight, self.metrics) = (mean.total_weight, mean.metrics);
+            self.metric_standard_errors = mean.metric_standard_errors;
         }
     }
 }
@@ -307,6 +310,12 @@ impl Lineage {
                 Ok(bytes) => sum = Some(bytes),
                 Err(reason) => return self.record_skip(py, step, reason),
             }
+        }
+        // Without its list, the round counts against every device's privacy.
+        if py.detach(|| self.0.lock().needs_members(&outcome))
+            && let Ok(list) = block_on(py, separate_loss(client.download_members(&outcome)))?
+        {
+            (py.detach(|| self.0.lock().store_members(&outcome, &list))).into_py_result()?;
         }
         let record =
             || (self.0.lock()).record_outcome(&client.get_latest_trust(), &outcome, sum.as_deref());

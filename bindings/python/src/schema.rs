@@ -275,6 +275,7 @@ impl Schema {
             tensors: tensors.unbind(),
             total_weight: mean.total_weight,
             metrics: mean.metrics,
+            metric_standard_errors: mean.metric_standard_errors,
         })
     }
 }
@@ -328,4 +329,6 @@ pub(crate) struct WeightedMean {
     total_weight: u64,
     /// The weighted mean of each metric.
     metrics: BTreeMap<String, f64>,
+    /// The standard error of each metric. It is an upper bound unless the schema has the metric `NAME_squared`.
+    metric_standard_errors: BTreeMap<String, f64>,
 }

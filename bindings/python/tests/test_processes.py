@@ -186,3 +186,20 @@ def test_the_packaged_command_verifies_a_bundle_from_python(
     options = ["--trust", str(cluster.trust_path), "--receipt", "receipt"]
     assert subprocess.call([*command, "bundle", *options], cwd=tmp_path) == 0
     assert subprocess.call([*command, "absent", *options], cwd=tmp_path) == 1
+
+
+def test_a_local_cluster_names_the_package_of_a_missing_command(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setattr("sysconfig.get_path", lambda _: str(tmp_path))
+    with pytest.raises(onesum.ClusterError, match="install the package onesum-server"):
+        onesum.LocalCluster(DIMENSION)
+
+
+def test_the_client_depends_on_no_server() -> None:
+    command = ["cargo", "tree", "--locked", "--package=onesum-python", "--edges=normal"]
+    tree = subprocess.check_output(command, cwd=Path(__file__).parent, text=True)
+    assert "onesum-client" in tree
+    for name in ("aggregator", "cluster", "enclave", "launcher", "storage"):
+        assert f"onesum-{name} " not in tree

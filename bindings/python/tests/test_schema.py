@@ -11,7 +11,7 @@ import pytest
 from support import LAYOUTS, Array
 
 import onesum
-from onesum.__main__ import ONESUM_PATH
+from onesum._command import find_command
 
 TENSORS: dict[str, Array] = {
     "half": np.linspace(-1, 1, 6, dtype=np.float16).reshape(2, 3),
@@ -79,7 +79,7 @@ def test_rounding_does_not_depend_on_the_public_device_id(
     schema = onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0, value_bits=4)
     # A key has one id in a deployment.
     path, other_directory = tmp_path / "device.json", tmp_path / "other"
-    subprocess.run([ONESUM_PATH, "init", other_directory], check=True, capture_output=True)
+    subprocess.run([find_command(), "init", other_directory], check=True, capture_output=True)
     public_key = onesum.Device.generate_key(path)
     first, second = (
         onesum.Device.install_credential(path, enroller.issue_credential(public_key))

@@ -17,7 +17,7 @@ import pytest
 from support import POLL_SECONDS, REPOSITORY_DIRECTORY, ROUND_SECONDS, submit_all
 
 import onesum
-from onesum.__main__ import ONESUM_PATH
+from onesum._command import find_command
 
 SMALL, LARGE = ({"weight": np.zeros(size, np.float32)} for size in (4, 6))
 SMALL_SCHEMA, LARGE_SCHEMA = (
@@ -129,11 +129,11 @@ def test_a_vocabulary_grows_during_training(cluster: onesum.LocalCluster, tmp_pa
     )
     model_path.write_bytes(model.to_bytes())
     arguments = ["--archive", tmp_path / "lineage", "--task", "de", *trust]
-    output = run_command(ONESUM_PATH, "verify-model", model_path, *arguments)
+    output = run_command(find_command(), "verify-model", model_path, *arguments)
     assert "2 certified sums" in output
     assert f"from round 9: the schema {LARGE_SCHEMA.digest}, with 2 new values" in output
     service = ["--task", "de", "--url", client.urls[0], *trust]
-    run_command(ONESUM_PATH, "result", 9, "--output", bundle, "--mean", mean_path, *service)
+    run_command(find_command(), "result", 9, "--output", bundle, "--mean", mean_path, *service)
     result = onesum.verify_bundle(bundle, cluster.trust_path, task="de", receipt=receipt)
     assert result.is_receipt_included
     with pytest.raises(onesum.SchemaMismatchError):
@@ -153,7 +153,7 @@ def test_a_vocabulary_grows_during_training(cluster: onesum.LocalCluster, tmp_pa
         "--receipt",
         tmp_path / "receipt",
     ]
-    assert "saved in round 10" in run_command(ONESUM_PATH, "submit", mean_path, *files, *service)
+    assert "saved in round 10" in run_command(find_command(), "submit", mean_path, *files, *service)
 
 
 def test_a_client_follows_new_keys_and_a_new_replica(
@@ -171,7 +171,7 @@ def test_a_client_follows_new_keys_and_a_new_replica(
         ["rotate-enrolment-key"],
         ["rotate-enrolment-key", "--retire"],
     ):
-        run_command(ONESUM_PATH, command, cluster.directory, *options)
+        run_command(find_command(), command, cluster.directory, *options)
     for name in [name for name in cluster.node_names if name.startswith("aggregator")]:
         cluster.kill_node(name)
         cluster.start_node(name)
@@ -184,7 +184,7 @@ def test_a_client_follows_new_keys_and_a_new_replica(
 
     with ThreadPoolExecutor(1) as executor:
         replacement = executor.submit(
-            run_command, ONESUM_PATH, "replace-replica", cluster.directory, 0
+            run_command, find_command(), "replace-replica", cluster.directory, 0
         )
         wait_until(start_new_replica)
         replacement.result()
@@ -203,7 +203,7 @@ def test_a_client_follows_new_keys_and_a_new_replica(
 
 def test_a_device_enrols_with_the_enrolment_server(tmp_path: Path) -> None:
     directory, path = tmp_path / "task", tmp_path / "device.json"
-    run_command(ONESUM_PATH, "init", directory)
+    run_command(find_command(), "init", directory)
     config_path = directory / "enrolment-0" / "config.toml"
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
@@ -211,7 +211,7 @@ def test_a_device_enrols_with_the_enrolment_server(tmp_path: Path) -> None:
     config_path.write_text(config.replace(tomllib.loads(config)["server"]["listen"], address))
     enroll = partial(onesum.Device.enroll, path, directory / "trust.toml", f"http://{address}")
     token = (directory / "authority" / "enrolment.token").read_text().strip()
-    with subprocess.Popen([ONESUM_PATH, "enrolment-server", "--config", config_path]) as server:
+    with subprocess.Popen([find_command(), "enrolment-server", "--config", config_path]) as server:
         try:
             with pytest.raises(onesum.RefusedError, match="token"):
                 enroll(token="wrong")

@@ -58,6 +58,7 @@ pub(crate) struct NodeContext {
     /// The first task keeps it current.
     pub task_records: RecordSender,
     pub schemas: Arc<Schemas>,
+    pub metric_decoding_lock: Arc<tokio::sync::Mutex<()>>,
     /// The reporter of each running task but the first.
     pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
 }
@@ -115,6 +116,7 @@ impl NodeContext {
             checked_epoch: watch::Sender::default(),
             task_records: RecordSender::default(),
             schemas: Schemas::new(blobs.clone()).into(),
+            metric_decoding_lock: Arc::default(),
             later_reporters: Arc::default(),
             settings,
             ledger,

@@ -40,7 +40,7 @@ use crate::readiness::Readiness;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, Reconciler, WitnessChecker};
 use crate::replica_probe::ReplicaProbe;
 use crate::reservations::Reserver;
-use crate::results::{Archive, Downloads, RefusalReader, RowReader};
+use crate::results::{Archive, Downloads, MetricReader, RefusalReader, RowReader};
 use crate::retirement::RetirementFollower;
 use crate::round::{RoundTimer, Scheduler, UploadLosses};
 use crate::status::{MemberHistory, StatusReporter};
@@ -235,7 +235,7 @@ impl TaskRuntime {
             receipt_seconds: self.task.metrics.receipt_seconds.clone(),
             wall_clock: self.node.wall_clock.clone(),
         };
-        let downloads = Downloads {
+        let downloads = Arc::new(Downloads {
             ledger_checks: self.ledger_checks.clone(),
             view: self.view.clone(),
             archive: self.archive.clone(),
@@ -243,7 +243,13 @@ impl TaskRuntime {
             rows: RowReader::new(self.task.blobs.clone()),
             pins: Default::default(),
             detached_reads: Default::default(),
-        };
+        });
+        let metrics = MetricReader::new(
+            downloads.clone(),
+            self.node.schemas.clone(),
+            self.task.trust.schema.as_deref(),
+            self.node.metric_decoding_lock.clone(),
+        );
         let models = Models {
             archive: self.archive.clone(),
             files: ModelFiles::new(self.task.blobs.clone(), self.view.clone()),
@@ -266,6 +272,7 @@ impl TaskRuntime {
             models,
             refusals,
             downloads,
+            metrics,
             witness_checker: self.build_witness_checker(),
             receipt_checker: ReceiptChecker {
                 history: self.build_history(),

@@ -79,6 +79,8 @@ function renderStatus(status) {
     renderOpenRound(status.open_round);
   }
 
+  updateCurves(status.outcomes);
+
   const canVote = (replica) => ["member", "repairing"].includes(replica.membership);
   const voterCount = status.replicas.filter(canVote).length;
   const quorumSize = Math.floor(status.replicas.length / 2) + 1;

@@ -22,6 +22,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod authority;
 mod bundle;
 mod device;
 mod enrolment;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use onesum_client::DeviceFile;
-use onesum_fs::ignore_not_found;
+use onesum_client::authority::CredentialIssuer;
 use onesum_protocol::{
     Credential, Device, DeviceId, DeviceIdKey, Document, PublicKey, Roster, SigningKey,
 };
@@ -18,10 +18,7 @@ use crate::{ClusterError, Deployment, LinkOptions, files, layout, secrets};
 
 /// Issues credentials with a deployment's enrolment key.
 #[derive(Clone)]
-pub struct Enroller {
-    key: SigningKey,
-    id_key: DeviceIdKey,
-}
+pub struct Enroller(CredentialIssuer);
 
 impl Enroller {
     /// Reads the enrolment key of the deployment in `directory`, and checks it against the task.
@@ -37,45 +34,34 @@ impl Enroller {
             return Err(ClusterError::GenesisUnpinned(directory.to_owned()));
         }
         let path = authority_directory.join(layout::ENROLMENT_KEY_FILE);
-        let key = files::read_key(&path)?;
+        let issuer = CredentialIssuer::read_keys(&path)?;
         // No node need be running, so the last roster that this authority has proposed stands for the current one.
         let enrolment_keys = match RosterChangeFile::read_last(&authority_directory)? {
             Some(file) => file.request.to_proposal().roster.enrolment_keys,
             None => files::read_trust(directory)?.task.enrolment_keys().to_vec(),
         };
-        if !enrolment_keys.contains(&key.public_key()) {
+        if !enrolment_keys.contains(&issuer.key.public_key()) {
             let reason =
                 "it is not the enrolment_key of the trust file, or of the last roster change";
             return Err(ClusterError::from_contents(&path, reason));
         }
-        let id_key = read_device_id_key(&path)?;
-        Ok(Self { key, id_key })
+        Ok(Self(issuer))
     }
 
     /// Returns the enrolment key.
     pub fn get_key(&self) -> &SigningKey {
-        &self.key
+        &self.0.key
     }
 
     /// Generates and enrols a device in memory.
     pub fn enroll_device(&self) -> Device {
-        let signing_key = SigningKey::generate();
-        let device_id = self.id_key.derive_id(signing_key.public_key());
-        Device::enroll_as(&self.key, device_id, signing_key)
+        self.0.enroll_device()
     }
 
     /// Enrols a key that a device generated and keeps. A key always gets the same id.
     pub fn issue_credential(&self, device_key: PublicKey) -> Result<Credential, ClusterError> {
-        if !device_key.is_strong() {
-            return Err(ClusterError::InvalidOption(format!(
-                "{device_key} is not a strong Ed25519 public key"
-            )));
-        }
-        Ok(Credential::issue_with_id_key(
-            &self.key,
-            &self.id_key,
-            device_key,
-        ))
+        (self.0.issue_credential(device_key))
+            .map_err(|error| ClusterError::InvalidOption(error.to_string()))
     }
 
     /// Writes `count` new devices to `output_directory` as `DEVICE_ID.json`, in parallel, and
@@ -159,14 +145,7 @@ impl Deployment {
 /// Reads the secret of the deployment whose enrolment key is at `enrolment_key_path`. Until that key is
 /// rotated, the secret derives from it.
 pub(crate) fn read_device_id_key(enrolment_key_path: &Path) -> Result<DeviceIdKey, ClusterError> {
-    let path = enrolment_key_path.with_file_name(layout::DEVICE_ID_KEY_FILE);
-    match ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))? {
-        Some(bytes) => DeviceIdKey::from_bytes(&Zeroizing::new(bytes))
-            .map_err(|error| ClusterError::from_contents(&path, error)),
-        None => Ok(DeviceIdKey::from_enrolment_key(&files::read_key(
-            enrolment_key_path,
-        )?)),
-    }
+    Ok(CredentialIssuer::read_keys(enrolment_key_path)?.id_key)
 }
 
 pub(crate) fn write_device_id_key(

@@ -4,6 +4,10 @@
 //! [`MANIFEST_FILE`], a copy of the trust file, and one directory per node. On one host they are
 //! the same directory; separate hosts have theirs under [`HOSTS_DIRECTORY`].
 
+pub use onesum_client::authority::{
+    AUTHORITY_DIRECTORY, DELEGATE_KEY_FILE, DEVICE_ID_KEY_FILE, ENROLMENT_KEY_FILE,
+    TRAINER_KEY_FILE,
+};
 use onesum_protocol::OWNER_KEY_COUNT;
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +15,6 @@ use serde::{Deserialize, Serialize};
 pub const TRUST_FILE: &str = "trust.toml";
 /// The trust file that `onesum migrate` replaced.
 pub const VERSION_1_TRUST_FILE: &str = "trust.v1.toml";
-/// The operator's keys, which no node reads.
-pub const AUTHORITY_DIRECTORY: &str = "authority";
 /// The parent of the directories of separate hosts.
 pub const HOSTS_DIRECTORY: &str = "hosts";
 
@@ -38,20 +40,12 @@ pub const PLATFORM_SECRET_FILE: &str = "platform.key";
 /// In an enclave's directory: the measured binary.
 pub const ENCLAVE_BINARY_FILE: &str = "onesum-enclave";
 
-/// In the authority's directory: the key that signs device credentials.
-pub const ENROLMENT_KEY_FILE: &str = "enrolment.key";
-/// In the authority's directory: the secret that gives each device key its id. If it is absent, it derives from the enrolment key.
-pub const DEVICE_ID_KEY_FILE: &str = "device-id.key";
 /// In an enrolment server's directory: the directory of the next two files, which the server reloads.
 pub const ENROLMENT_SECRETS_DIRECTORY: &str = "secrets";
 /// The delegated key with which the server signs credentials.
 pub const ISSUER_KEYS_FILE: &str = "issuer.key";
 /// The token with which an app's backend enrols any key. The authority's directory has it too.
 pub const BACKEND_TOKEN_FILE: &str = "enrolment.token";
-/// In the authority's directory: the key that assigns a model to a round.
-pub const TRAINER_KEY_FILE: &str = "trainer.key";
-/// In the authority's directory: the key of the first delegate, which creates, reshapes and retires tasks.
-pub const DELEGATE_KEY_FILE: &str = "delegate.key";
 /// In the authority's directory: the keys of the task's owner, in the trust file's order.
 pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.

@@ -111,9 +111,14 @@ impl Timeline {
         self.rounds.iter().filter_map(describe_close).collect()
     }
 
-    /// Describes each round that was open for longer than `limit`.
-    pub fn list_late_closes(&self, limit: Duration, now: Instant) -> Vec<String> {
-        let describe_close = |(round, times): (_, &RoundTimes)| {
+    /// Describes each round that was open for longer than its limit.
+    pub fn list_late_closes(
+        &self,
+        get_limit: impl Fn(RoundNumber) -> Duration,
+        now: Instant,
+    ) -> Vec<String> {
+        let describe_close = |(&round, times): (_, &RoundTimes)| {
+            let limit = get_limit(round);
             let open_time = times.closed_at.unwrap_or(now) - times.opened_at;
             (open_time > limit).then(|| {
                 format!("round {round} stayed open for {open_time:?}; the limit is {limit:?}")
@@ -161,7 +166,8 @@ mod tests {
     #[test]
     fn a_round_that_never_closes_is_late() {
         let (timeline, limit) = (build_timeline(None, 100), 2 * ROUND_DURATION);
-        let list_violations = |elapsed| timeline.list_late_closes(limit, Instant::now() + elapsed);
+        let list_violations =
+            |elapsed| timeline.list_late_closes(|_| limit, Instant::now() + elapsed);
         assert!(list_violations(limit).is_empty());
         assert!(list_violations(2 * limit)[0].starts_with("round 2 stayed open"));
     }

@@ -26,6 +26,9 @@ pub struct WeightedMean {
     pub total_weight: u64,
     /// The weighted mean of each metric.
     pub metrics: BTreeMap<String, f64>,
+    /// The standard error of each metric, from the sampling of the members and from any noise. It is an upper
+    /// bound unless the schema also has the metric `NAME_squared`, and infinite if the round has no mean.
+    pub metric_standard_errors: BTreeMap<String, f64>,
 }
 
 impl Schema {
@@ -121,24 +124,21 @@ impl Schema {
             };
             Tensor::new(&spec.name, &spec.shape[..], values)
         });
-        let metric_sums = (sum[self.metrics_start()..].iter()).zip(&self.metric_steps);
-        let metrics = (self.parameters().metrics.iter().zip(metric_sums)).map(
-            |((name, &clip), (&sum, step))| {
-                (
-                    name.clone(),
-                    clamp_magnitude(sum as f64 * step * step_ratio / divisor, clip),
-                )
-            },
-        );
+        let metrics = self.decode_metrics(sum, divisor);
         Ok(WeightedMean {
             tensors: tensors.collect(),
-            metrics: metrics.collect(),
+            metric_standard_errors: self.estimate_standard_errors(
+                &metrics,
+                total_weight,
+                member_count,
+            ),
+            metrics,
             total_weight,
         })
     }
 
     /// Returns how many of the budget's steps one step of a sum stands for.
-    fn compute_step_ratio(&self) -> f64 {
+    pub(crate) fn compute_step_ratio(&self) -> f64 {
         self.get_noise_plan()
             .map_or(1.0, NoisePlan::compute_step_ratio)
     }

@@ -195,7 +195,14 @@ impl Schema {
         }
         let metric_specs = self.parameters().metrics.iter().zip(&self.metric_steps);
         for (((name, &clip), step), index) in metric_specs.zip(self.metrics_start()..) {
-            let metric = (metrics.get(name).copied()).unwrap_or(clipping.is_norm_clipped.into());
+            let get_metric =
+                |name| (metrics.get(name).copied()).unwrap_or(clipping.is_norm_clipped.into());
+            let metric = match self.find_squared_metric(name) {
+                Some((base, clip)) if !metrics.contains_key(name) => {
+                    get_metric(base).clamp(-clip, clip).powi(2)
+                }
+                _ => get_metric(name),
+            };
             let (scale, output) = (f64::from(weight) / step, &mut values[index..=index]);
             quantize_floats(&[metric][..].into(), index, clip, scale, output)
                 .map_err(|_| EncodeError::MetricNotFinite(name.clone()))?;
@@ -211,10 +218,14 @@ impl Schema {
         Ok(clipping)
     }
 
-    /// Checks that `metrics` has exactly the schema's names, apart from [`IS_CLIPPED_METRIC`].
+    /// Checks that `metrics` has exactly the schema's names, apart from [`IS_CLIPPED_METRIC`] and the
+    /// squares that it leaves to the encoder.
     fn check_metric_names(&self, metrics: &BTreeMap<String, f64>) -> Result<(), EncodeError> {
         let names = self.parameters().metrics.keys();
-        let expected: Vec<_> = names.filter(|name| *name != IS_CLIPPED_METRIC).collect();
+        let expected: Vec<_> = names
+            .filter(|name| *name != IS_CLIPPED_METRIC)
+            .filter(|name| metrics.contains_key(*name) || self.find_squared_metric(name).is_none())
+            .collect();
         if !metrics.keys().eq(expected.iter().copied()) {
             return Err(EncodeError::WrongMetrics {
                 expected: expected.into_iter().cloned().collect(),

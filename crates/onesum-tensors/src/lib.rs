@@ -35,6 +35,7 @@ mod encode;
 mod error;
 mod float;
 mod integer;
+mod metrics;
 mod model;
 mod model_file;
 mod model_shapes;

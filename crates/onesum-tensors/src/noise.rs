@@ -159,6 +159,15 @@ impl NoisePlan {
         }
     }
 
+    /// Returns the variance of one device's noise in a scalar, with the rounding that follows it.
+    pub(crate) fn compute_scalar_variance(&self) -> f64 {
+        let (sigma, step) = (
+            compute_sigma(self.scalar_log_sigma),
+            self.compute_step_ratio(),
+        );
+        sigma * sigma + ROUNDING_VARIANCE * step * step
+    }
+
     /// Bounds the norm of the noise that `member_count` devices add to the tensors.
     pub(crate) fn bound_tensor_noise(&self, member_count: u32) -> f64 {
         let sigma = self.compute_tensor_deviation() * f64::from(member_count).sqrt();

@@ -4,9 +4,11 @@ use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use onesum_client::{FileError, read_file, read_text_file, write_file_atomically};
+use onesum_client::{FileError, read_file, read_text_file, verify_outcome, write_file_atomically};
 use onesum_protocol::catalogue::TaskVersions;
-use onesum_protocol::{Digest, Document, EpochChain, ModelDigest, RoundNumber, Task, Trust};
+use onesum_protocol::{
+    Digest, Document, EpochChain, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome,
+};
 use onesum_tensors::{ModelFile, Schema};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +139,23 @@ impl Archive {
             .ok_or_else(|| self.reject_digest(&name))
     }
 
+    /// Reads the first schema or that of a reshape.
+    pub(crate) fn find_schema(&self, digest: Digest) -> Result<Schema, FileError> {
+        match self.read_schema()? {
+            schema if schema.digest() == digest => Ok(schema),
+            _ => self.read_later_schema(digest),
+        }
+    }
+
+    pub(crate) fn read_outcome(
+        &self,
+        task: &Task,
+        round: RoundNumber,
+    ) -> Result<VerifiedOutcome, LineageError> {
+        verify_outcome(task, round, &self.read_bytes(&build_outcome_name(round))?)
+            .map_err(|cause| LineageError::InvalidRound { round, cause })
+    }
+
     pub(crate) fn read_initial_model(&self) -> Result<ModelFile, LineageError> {
         Ok(ModelFile::from_bytes(self.read_bytes(INITIAL_MODEL_FILE)?)?)
     }
@@ -195,4 +214,8 @@ pub(crate) fn build_outcome_name(round: RoundNumber) -> String {
 
 pub(crate) fn build_sum_name(round: RoundNumber) -> String {
     format!("{ROUNDS_DIRECTORY}/{round}.sum")
+}
+
+pub(crate) fn build_members_name(round: RoundNumber) -> String {
+    format!("{ROUNDS_DIRECTORY}/{round}.members")
 }

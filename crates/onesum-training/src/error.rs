@@ -13,6 +13,9 @@ use crate::Optimizer;
 #[non_exhaustive]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum LineageError {
+    /// An argument of the privacy accounting is out of range.
+    #[error(transparent)]
+    Accounting(#[from] onesum_tensors::AccountingError),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

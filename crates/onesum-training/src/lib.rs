@@ -7,6 +7,7 @@
 mod archive;
 mod error;
 mod optimizer;
+mod privacy;
 mod publication;
 mod replay;
 mod reshape;
@@ -16,6 +17,7 @@ mod weights;
 
 pub use error::LineageError;
 pub use optimizer::Optimizer;
+pub use privacy::{RunPrivacy, compute_run_privacy};
 pub use publication::{AdaptiveClipping, HalfType, Publication};
 pub use training::Training;
 pub use verification::{ModelReport, OptimizerUse, ReshapeReport, VerifyOptions, verify_model};

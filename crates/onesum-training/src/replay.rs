@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_client::{Gap, find_previous_round, find_spec, verify_outcome};
+use onesum_client::{Gap, find_previous_round, find_spec};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome};
 use onesum_tensors::{Schema, WeightedMean};
 
@@ -342,14 +342,7 @@ impl Replay {
         task: &Task,
         round: RoundNumber,
     ) -> Result<VerifiedOutcome, LineageError> {
-        let load_outcome = |round| {
-            verify_outcome(
-                task,
-                round,
-                &self.archive.read_bytes(&build_outcome_name(round))?,
-            )
-            .map_err(|cause| LineageError::InvalidRound { round, cause })
-        };
+        let load_outcome = |round| self.archive.read_outcome(task, round);
         let outcome = load_outcome(round)?;
         let previous = match find_previous_round(&outcome) {
             Some(previous) if !self.archive.resolve(build_outcome_name(previous)).exists() => {

@@ -14,8 +14,10 @@ use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
 use crate::archive::{
     Archive, CHAIN_FILE, CHECKPOINT_FILE, Event, INITIAL_MODEL_FILE, MANIFEST_FILE, Manifest,
-    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TRUST_FILE, build_outcome_name, build_sum_name,
+    ROUNDS_DIRECTORY, SCHEMA_FILE, Step, TRUST_FILE, build_members_name, build_outcome_name,
+    build_sum_name,
 };
+use crate::privacy::find_released_set;
 use crate::replay::Replay;
 use crate::reshape::{ReshapeDigests, build_zero_template};
 use crate::weights::Weights;
@@ -193,6 +195,27 @@ impl Training {
         files.extend(sum.map(|sum| (build_sum_name(round), sum)));
         let event = sum.map_or(Event::Abort { round }, |_| Event::Sum { round });
         self.record_event(event, &files, Some(trust))
+    }
+
+    /// Whether [`crate::compute_run_privacy`] needs the member list of the round of `outcome`: its schema has noise,
+    /// and the replicas have released its sum.
+    pub fn needs_members(&self, outcome: &VerifiedOutcome) -> bool {
+        let digest = outcome.round().task().parameters().schema_digest;
+        let files = digest.and_then(|digest| self.replay.find_files(digest));
+        find_released_set(outcome).is_some()
+            && files.is_some_and(|files| files.schema.parameters().noise_multiplier > 0.0)
+    }
+
+    /// Stores the member list of `outcome`. Call it before [`Self::record_outcome`].
+    pub fn store_members(
+        &self,
+        outcome: &VerifiedOutcome,
+        encoded_list: &[u8],
+    ) -> Result<(), LineageError> {
+        let round = outcome.outcome().round();
+        (outcome.verify_members(encoded_list))
+            .map_err(|cause| LineageError::InvalidRound { round, cause })?;
+        Ok((self.replay.archive).write_bytes(&build_members_name(round), encoded_list)?)
     }
 
     /// Records the rounds of `gap`, which the chain of `trust` has.

@@ -126,6 +126,9 @@ enum Command {
     EnrolmentServer(commands::node::ConfinedArguments),
     /// Run one etcd member, confined to its directory
     Etcd(commands::node::ConfinedArguments),
+    /// Run the nodes of Python's LocalCluster
+    #[command(hide = true)]
+    LocalCluster(commands::init::Arguments),
     /// Time each role's work on one upload or round
     Bench(commands::bench::Arguments),
     /// Publish a model for devices to download, and assign it to rounds
@@ -136,7 +139,7 @@ enum Command {
     CheckIn(commands::check_in::Arguments),
     /// Print the schema of a model's tensors
     Schema(commands::schema::Arguments),
-    /// Print a schema's guarantee of differential privacy
+    /// Print the guarantee of differential privacy of a schema, or of a recorded training run
     Privacy(commands::privacy::Arguments),
     /// Upload one update and save its receipt
     Submit(commands::submit::Arguments),
@@ -224,6 +227,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::EnrolmentServer(arguments) => commands::node::run_enrolment_server(arguments),
         Command::Store(arguments) => commands::node::run_store(arguments),
         Command::Etcd(arguments) => commands::node::run_etcd(arguments),
+        Command::LocalCluster(arguments) => commands::local_cluster::run(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
         Command::PublishModel(arguments) => commands::publish_model::run(arguments),
         Command::SetModel(arguments) => commands::set_model::run(arguments),

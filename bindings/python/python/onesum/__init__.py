@@ -13,7 +13,6 @@ from onesum._native import (
     FedAvg,
     Follower,
     Guarantee,
-    LocalCluster,
     MemberSet,
     ModelFile,
     OpenRound,
@@ -32,6 +31,7 @@ from onesum._native import (
     hash_model,
     verify_bundle,
 )
+from onesum.cluster import LocalCluster
 from onesum.errors import (
     ClusterError,
     ConflictingUpdateError,

@@ -1,17 +1,15 @@
-"""Runs the wheel's `onesum` executable, which has `onesum-enclave` beside it."""
+"""Runs the `onesum` command of this environment."""
 
 import os
 import sys
-from pathlib import Path
-from typing import NoReturn
 
-ONESUM_PATH = Path(__file__).parent / "bin" / "onesum"
-
-
-def main() -> NoReturn:
-    """Replaces this process, so that the command receives signals directly."""
-    os.execv(ONESUM_PATH, [str(ONESUM_PATH), *sys.argv[1:]])
-
+from onesum._command import find_command
+from onesum.errors import ClusterError
 
 if __name__ == "__main__":
-    main()
+    try:
+        command = find_command()
+    except ClusterError as error:
+        sys.exit(f"error: {error}")
+    # The command replaces this process, so that it receives signals directly.
+    os.execv(command, [str(command), *sys.argv[1:]])

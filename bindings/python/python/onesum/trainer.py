@@ -9,6 +9,7 @@ from pathlib import Path
 
 from numpy.typing import ArrayLike
 
+from onesum._curves import CurveWriter
 from onesum._native import (
     AdaptiveClipping,
     Client,
@@ -52,6 +53,8 @@ class Trainer:
     When a reshape gives the task another schema, `initialize_model(schema)` returns an untrained
     model for it. Each element whose tensor name and index already exist keeps its trained value.
     Without that function, the new elements are zero.
+
+    With `tensorboard_directory`, each sum's metrics are written there for TensorBoard.
     """
 
     def __init__(
@@ -70,6 +73,7 @@ class Trainer:
         target_member_count: int | None = None,
         duration_seconds: int | None = None,
         max_duration_seconds: int | None = None,
+        tensorboard_directory: str | os.PathLike[str] | None = None,
     ) -> None:
         if not 1 <= lead_round_count <= _MAX_LEAD_ROUND_COUNT:
             raise ValueError(
@@ -90,6 +94,7 @@ class Trainer:
             "duration_seconds": duration_seconds,
             "max_duration_seconds": max_duration_seconds,
         }
+        self._curves = None if tensorboard_directory is None else CurveWriter(tensorboard_directory)
         self._published_files = PublishedFiles(Path(state_directory).absolute() / "published")
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
         self._lineage.record_publication(published_dtype, clipping)
@@ -135,6 +140,8 @@ class Trainer:
             if step.skip_reason is not None:
                 message = "onesum.Trainer skips round %d: %s"
                 _LOGGER.warning(message, step.round_number, step.skip_reason)
+            elif step.abort_reason is None and self._curves:
+                self._curves.write_step(step, self.sum_count, self.published_model.clip_norm)
             yield step
 
     def _select_first_round(self, free_number: int) -> int:

@@ -21,7 +21,7 @@ use crate::ingest::Submissions;
 use crate::models::Models;
 use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::reservations::Reserver;
-use crate::results::{Downloads, RefusalReader};
+use crate::results::{Downloads, MetricReader, RefusalReader};
 use crate::status::StatusReporter;
 pub(crate) use reply::{ErrorReplies, reject_route, reject_stopped_task, split_task_path};
 
@@ -31,7 +31,8 @@ pub(crate) struct Handlers {
     pub reserver: Arc<Reserver>,
     pub models: Models,
     pub refusals: RefusalReader,
-    pub downloads: Downloads,
+    pub downloads: Arc<Downloads>,
+    pub metrics: MetricReader,
     pub witness_checker: WitnessChecker,
     pub receipt_checker: ReceiptChecker,
     pub confirmations: DeviceConfirmations,
@@ -49,7 +50,7 @@ pub(crate) fn build_router(
     let task_routes = updates::build_routes(handlers.submissions)
         .merge(check_in::build_routes(handlers.reserver))
         .merge(training::build_routes(handlers.models, handlers.refusals))
-        .merge(results::build_routes(handlers.downloads))
+        .merge(results::build_routes(handlers.downloads, handlers.metrics))
         .merge(epochs::build_routes(
             handlers.witness_checker,
             handlers.confirmations,

@@ -1,4 +1,4 @@
-//! The calls of a verifying device. Every successful reply is immutable, so any cache may keep it.
+//! The calls of a verifying device. Every successful reply with certified contents is immutable, so any cache may keep it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,16 +8,16 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Extension, Router};
+use axum::{Extension, Json, Router};
 use onesum_protocol::Document;
 use onesum_protocol::api::MAX_WAIT_MS;
 use onesum_transport::ConnectionHandle;
 use serde::Deserialize;
 
 use super::files::{IMMUTABLE, find_requested_range, serve_file};
-use super::reply::{DevicePath, RoundPath, reject_request};
+use super::reply::{DevicePath, NO_STORE, RoundPath, reject_request};
 use crate::request_error::RequestResult;
-use crate::results::Downloads;
+use crate::results::{Downloads, MetricReader};
 
 #[derive(Deserialize)]
 struct OutcomeQuery {
@@ -25,7 +25,7 @@ struct OutcomeQuery {
     wait_ms: u64,
 }
 
-pub(super) fn build_routes(downloads: Downloads) -> Router {
+pub(super) fn build_routes(downloads: Arc<Downloads>, metrics: MetricReader) -> Router {
     Router::new()
         .route("/rounds/{round}/outcome", get(get_outcome))
         .route("/rounds/{round}/sum", get(get_sum))
@@ -34,7 +34,18 @@ pub(super) fn build_routes(downloads: Downloads) -> Router {
             "/rounds/{round}/members/{device_id}",
             get(get_inclusion_proof),
         )
-        .with_state(Arc::new(downloads))
+        .with_state(downloads)
+        .route(
+            "/rounds/{round}/metrics",
+            get(get_metrics).with_state(Arc::new(metrics)),
+        )
+}
+
+async fn get_metrics(
+    State(reader): State<Arc<MetricReader>>,
+    RoundPath(round): RoundPath,
+) -> RequestResult<Response> {
+    Ok((NO_STORE, Json(&*reader.read_metrics(round).await?)).into_response())
 }
 
 async fn get_outcome(

@@ -42,6 +42,13 @@ pub(super) fn build_routes(reporter: Arc<StatusReporter>) -> Router {
             ),
         )
         .route(
+            "/curves.js",
+            serve_static(
+                "text/javascript; charset=utf-8",
+                include_str!("../../static/curves.js"),
+            ),
+        )
+        .route(
             "/icon.svg",
             serve_static("image/svg+xml", include_str!("../../static/icon.svg")),
         )

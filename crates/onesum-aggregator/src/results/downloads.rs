@@ -69,6 +69,12 @@ pub(crate) struct ResultFile {
     finished: FinishedRound,
 }
 
+impl ResultFile {
+    pub fn get_outcome(&self) -> &Arc<VerifiedOutcome> {
+        &self.finished.verified
+    }
+}
+
 /// A round's outcome, and a head in which the round is finished.
 struct FinishedRound {
     head: Arc<Head>,

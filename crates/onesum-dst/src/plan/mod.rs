@@ -260,6 +260,10 @@ impl GroupPlan {
         RoundNumber::FIRST.advance_by(self.finished_round_count)
     }
 
+    fn get_main_round(&self) -> RoundNumber {
+        RoundNumber(self.get_first_pending_round().0 + self.pending_round_count)
+    }
+
     pub fn list_stores(&self) -> Vec<Host> {
         (0..self.store_count).map(Host::Store).collect()
     }
@@ -289,8 +293,14 @@ impl Trigger {
 impl SeedPlan {
     /// Returns the longest time by which this seed's members can extend a round that is under the floor.
     pub fn compute_extension_time(&self, group: GroupPlan) -> Duration {
+        self.compute_round_extension_time(group, group.get_main_round())
+    }
+
+    /// Like [`Self::compute_extension_time`], for one round. Only the main round has members of the prefix.
+    pub fn compute_round_extension_time(&self, group: GroupPlan, round: RoundNumber) -> Duration {
+        let has_initial_members = group.has_prefix && round == group.get_main_round();
         let initial_count =
-            u32::from(group.has_prefix) * (group.initial_member_count % MIN_MEMBER_COUNT);
+            u32::from(has_initial_members) * (group.initial_member_count % MIN_MEMBER_COUNT);
         let member_count = initial_count + self.phones.len() as u32 + MAX_UNPLANNED_PHONE_COUNT;
         group.round_duration * MAX_EXTENSION_COUNT.min(member_count / MEMBERS_PER_EXTENSION)
     }

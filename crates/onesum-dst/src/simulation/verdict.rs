@@ -30,10 +30,11 @@ impl Simulation {
         let (plan, timeline) = (self.cluster.plan, self.cluster.timeline.lock());
         let mut failures = timeline.list_early_closes(plan.round_duration);
         if seed_plan.profile == Profile::CrashLoop {
-            failures.extend(timeline.list_late_closes(
-                plan.get_max_intake_time() + seed_plan.compute_extension_time(plan) + CLOSE_SLACK,
-                Instant::now(),
-            ));
+            let get_limit = |round| {
+                let extension_time = seed_plan.compute_round_extension_time(plan, round);
+                plan.get_max_intake_time() + extension_time + CLOSE_SLACK
+            };
+            failures.extend(timeline.list_late_closes(get_limit, Instant::now()));
         }
         (failures.iter()).for_each(|failure| self.cluster.history.record_failure(failure));
     }

@@ -24,12 +24,19 @@ pub struct Arguments {
     /// Enrol an Ed25519 key that a device keeps, and print the path of its credential
     #[arg(long, value_name = "HEX", group = "devices")]
     public_key: Option<PublicKey>,
+    /// Only check that the deployment may enrol devices
+    #[arg(long, group = "devices", conflicts_with = "output")]
+    check: bool,
     /// Where to write the files; existing ones are kept
-    #[arg(long, value_name = "DEVICE_DIR")]
-    output: PathBuf,
+    #[arg(long, value_name = "DEVICE_DIR", required_unless_present = "check")]
+    output: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Some(output) = arguments.output else {
+        Enroller::open(&arguments.directory)?;
+        return Ok(ExitCode::SUCCESS);
+    };
     let enroller = match Enroller::open(&arguments.directory) {
         Err(error @ ClusterError::GenesisUnpinned(_)) => {
             let mut deployment = Deployment::open(&arguments.directory)?;
@@ -41,17 +48,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(public_key) = arguments.public_key {
         print_line(
             enroller
-                .write_credential_file(public_key, &arguments.output)?
+                .write_credential_file(public_key, &output)?
                 .display(),
         )?;
     }
     if let Some(count) = arguments.count {
         let progress = create_progress_bar("enrolling", count);
-        enroller.write_device_files(count, &arguments.output, |_| progress.inc(1))?;
+        enroller.write_device_files(count, &output, |_| progress.inc(1))?;
         progress.finish_and_clear();
         print_line(format_args!(
             "devices enrolled in {}: {count}",
-            arguments.output.display()
+            output.display()
         ))?;
     }
     Ok(ExitCode::SUCCESS)

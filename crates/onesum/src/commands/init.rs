@@ -22,7 +22,7 @@ const DEFAULTS: InitOptions = InitOptions::DEFAULT;
 pub struct Arguments {
     /// Where to create the deployment; must be empty or absent
     #[arg(value_name = "DIR")]
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     /// An earlier deployment, whose devices stay enrolled and whose task and round settings replace the defaults
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
@@ -153,7 +153,10 @@ impl ModelArguments {
     }
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+/// Returns the options, and a line that says where those of an earlier deployment came from.
+pub(super) fn build_options(
+    arguments: &Arguments,
+) -> anyhow::Result<(InitOptions, Option<String>)> {
     let convert_mib = |mib: u32| u64::from(mib) << 20;
     let (base, settings_source) = match &arguments.from {
         Some(directory) => {
@@ -191,7 +194,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         norm_bound: arguments.task.policy.norm_bound.or(base.norm_bound),
         selection_rate: arguments.task.selection_rate.unwrap_or(base.selection_rate),
         has_models: arguments.task.models.get_choice().or(base.has_models),
-        enrolment_key: arguments.enrolment_key.or(base.enrolment_key),
+        enrolment_key: arguments.enrolment_key.clone().or(base.enrolment_key),
         round_seconds: arguments.task.round_seconds.unwrap_or(base.round_seconds),
         retained_rounds: arguments
             .task
@@ -227,6 +230,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         options.min_member_count = (min_member_count.with_context(|| describe_unusable(path))?)
             .unwrap_or(options.min_member_count);
     }
+    Ok((options, settings_line))
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (options, settings_line) = build_options(&arguments)?;
     let mut hosts = BTreeMap::<_, Vec<_>>::new();
     for (host_directory, node) in create_deployment(&arguments.directory, &options)? {
         hosts.entry(host_directory).or_default().push(node);

@@ -27,6 +27,7 @@ pub mod hosts;
 pub mod init;
 pub mod issue_certificate;
 pub mod join;
+pub mod local_cluster;
 pub mod migrate;
 pub mod node;
 pub mod pin_genesis;

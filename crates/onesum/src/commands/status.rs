@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use indicatif::DecimalBytes;
-use onesum_client::{Aggregators, HttpTransport, read_trust_file};
+use onesum_client::{Aggregators, Client, HttpTransport, read_trust_file};
 use onesum_cluster::{FailureDomains, StoreLocation};
 use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status, StoreStatus, TaskStatus};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, FIRST_TASK_NAME, MigrationRequired, Version};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, FIRST_TASK_NAME, MigrationRequired, Trust, Version};
 use onesum_storage::Zone;
+use url::Url;
 
 use super::client_arguments::UrlArguments;
 use crate::output::print_line;
@@ -35,12 +36,23 @@ pub struct Arguments {
     /// Print the status as JSON
     #[arg(long)]
     json: bool,
+    /// Print only the link to the task's status page with its learning curves; the link has the task's URL key
+    #[arg(long, requires = "trust", conflicts_with_all = ["json", "deployment"])]
+    page_url: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let trust = arguments.trust.map(read_trust_file).transpose()?;
     if (trust.as_ref()).is_some_and(|trust| trust.task.version() == Version::V1) {
         return Err(MigrationRequired.into());
+    }
+    if let Some(trust) = trust.as_ref().filter(|_| arguments.page_url) {
+        print_line(build_page_url(
+            trust.clone(),
+            arguments.urls,
+            &arguments.task,
+        )?)?;
+        return Ok(ExitCode::SUCCESS);
     }
     let tls_authority = trust
         .as_ref()
@@ -167,6 +179,16 @@ fn describe_store(store: &StoreStatus) -> String {
 }
 
 /// Describes the losses that the layout survives, with the stores of the aggregator's cluster map.
+fn build_page_url(trust: Trust, urls: UrlArguments, task: &str) -> anyhow::Result<Url> {
+    let mut url = urls.urls[0].clone();
+    let client = Client::with_options(trust, urls.urls.clone(), urls.build_options())?;
+    let client = runtime::block_on_current_thread(async { Ok(client.for_task(task).await?) })?;
+    let key = client.trust().derive_url_key()?.to_segment();
+    url.query_pairs_mut().append_pair("task", task);
+    url.set_fragment(Some(&format!("key={key}")));
+    Ok(url)
+}
+
 fn describe_losses(status: &Status, deployment: Option<&Path>) -> anyhow::Result<Vec<String>> {
     let active_stores = status.stores.iter().filter(|store| !store.is_draining);
     let stores = Vec::from_iter(active_stores.filter_map(|store| {
