@@ -126,6 +126,7 @@ Read these first. They explain most of the design.
 - [protocol-version-2](protocol-version-2.md): Two protocol versions in one set of types
 - [public-norm-proof](public-norm-proof.md): Format 3's proof: row commitments that replicas verify, and split seeds
 - [python-binding](python-binding.md): The Python binding
+- [python-packages](python-packages.md): A Python client without the servers
 - [quantized-training-loss](quantized-training-loss.md): The loss of training on quantized updates
 - [quorum-client](quorum-client.md): The aggregator's client of the decision log
 - [ratchet-generation](ratchet-generation.md): Generating the ratchet in the replicas
@@ -172,6 +173,7 @@ Read these first. They explain most of the design.
 - [tenfold-phones](tenfold-phones.md): Ten times the phones, on separate machines
 - [test-timing](test-timing.md): Tests that pass on a loaded machine
 - [total-outage](total-outage.md): Recovering from an outage of all aggregators
+- [training-reports](training-reports.md): Standard errors, learning curves and the privacy of a run
 - [two-folds](two-folds.md): Two folds instead of four
 - [unbiased-clipping](unbiased-clipping.md): Clipping without bias
 - [validated-uploads](validated-uploads.md): The arithmetic of validated uploads

@@ -14,7 +14,9 @@ INLINE_CODE = re.compile(r"`[^`\n]*`")
 LINK = re.compile(r"\]\(([^)\s:]+)\)")
 HEADING = re.compile(r"^#+ (.*)", re.MULTILINE)
 # How source code names a page: by its path from the root.
-PAGE_PATH = re.compile(r"(?<![\w/])(?:docs|spec|journal)/[\w/-]+\.md(?:#[\w-]+)?")
+PAGE_PATH = re.compile(
+    r"(?<![\w/])(?:contributing|docs|spec|journal)/[\w/-]+\.md(?:#[\w-]+)?"
+)
 # Stored data of earlier releases keeps its text.
 UNCHECKED_PREFIXES = ("fixtures/",)
 

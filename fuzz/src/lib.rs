@@ -1,4 +1,4 @@
-//! What the fuzz targets share. `docs/fuzzing.md` says how to run them.
+//! What the fuzz targets share. `contributing/fuzzing.md` says how to run them.
 
 pub mod exchanges;
 pub mod rounds;

@@ -1,5 +1,5 @@
 //! Runs real aggregators, enclave replicas and clients on one thread in virtual time, under faults
-//! that a seed determines. `docs/deterministic-simulation.md` is the guide.
+//! that a seed determines. `contributing/deterministic-simulation.md` is the guide.
 //!
 //! Each module uses only those listed before it:
 //!

@@ -1,4 +1,4 @@
-//! Simulated phones that load a deployment and check its answers. `docs/simulation.md` is the guide.
+//! Simulated phones that load a deployment and check its answers. `contributing/simulation.md` is the guide.
 //!
 //! A run has four layers, each of which uses only those before it:
 //!
@@ -9,7 +9,7 @@
 //!
 //! [`run_scenario`] drives the layers against a cluster that it starts, or a running deployment.
 //! Beside the phones it can inject faults and run observers, whose evidence joins the history that
-//! the [`checker`] holds against each promise. `docs/fault-testing.md` is the guide to those.
+//! the [`checker`] holds against each promise. `contributing/fault-testing.md` is the guide to those.
 
 mod audit;
 pub mod checker;

@@ -2,7 +2,7 @@
 //!
 //! The checker trusts only the trust file and the scenario's seed. Its verdict does not depend on
 //! the order of events, so it takes them as they happen, or from the files of several shards.
-//! `docs/fault-testing.md` lists the checks.
+//! `contributing/fault-testing.md` lists the checks.
 
 mod acks;
 mod files;

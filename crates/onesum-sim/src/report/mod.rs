@@ -1,6 +1,6 @@
 //! The report of a run: a JSON document, and its summary for people.
 //!
-//! `docs/simulation.md` defines each measure.
+//! `contributing/simulation.md` defines each measure.
 
 mod cost;
 mod distribution;

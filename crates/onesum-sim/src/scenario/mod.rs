@@ -1,6 +1,6 @@
 //! The scenario file: what to run against, and how the phones behave.
 //!
-//! `docs/simulation.md` lists every key. A [`Scenario`] from [`Scenario::load`] is within the
+//! `contributing/simulation.md` lists every key. A [`Scenario`] from [`Scenario::load`] is within the
 //! limits that the other modules rely on.
 
 mod tables;

@@ -31,7 +31,7 @@ const RUN_ARGUMENTS: [&str; 10] = [
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Scenario file; docs/simulation.md lists its keys
+    /// Scenario file; contributing/simulation.md lists its keys
     #[arg(value_name = "SCENARIO.toml", required_unless_present_any = ["merge", "check"])]
     scenario: Option<PathBuf>,
     /// Write the JSON report to this file
