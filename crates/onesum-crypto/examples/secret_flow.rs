@@ -17,7 +17,10 @@ fn main() {
     testing::DECLASSIFIER.get_or_init(|| mark_public);
     testing::CLASSIFIER.get_or_init(|| mark_secret);
     for backend in Backend::list_supported() {
-        backend.run_scoped(check_roles);
+        // Their seeds are checked in different ways. Only the second layout has syndromes.
+        for dimension in [1_000, 4_000] {
+            backend.run_scoped(|| check_roles(dimension));
+        }
     }
     println!("The next report is deliberate: it shows that a leak is detected.");
     let free_secret = || {
@@ -30,21 +33,18 @@ fn main() {
 
 /// The row commitments may use the update as addresses, and only in `sum_buckets`.
 /// `secret_flow.supp` suppresses exactly those reports.
-fn check_roles() {
+fn check_roles(dimension: usize) {
     let value_range = ValueRange::Integers {
         value_bits: 32,
         norm_bound: None,
     };
     let task = TaskShape {
-        dimension: 4_000,
+        dimension,
         max_clients: 40_000,
         value_range,
     };
     let layout = Layout::new(&task, &LayoutOptions::default()).expect("the task is valid");
-    assert!(
-        !layout.body_size().is_multiple_of(960),
-        "the layout has syndromes"
-    );
+    assert_eq!(layout.body_size().is_multiple_of(960), dimension == 1_000);
     let round = RoundParameters::new(&layout, 4, &[0; 32], &[0; 32]).expect("seed_count is valid");
     let keys = [0, 1, 2, 3].map(|index| RoundSecretKey::derive(&[index; 32]));
     let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));

@@ -52,7 +52,6 @@ impl Transcript {
 }
 
 /// The challenges after the header.
-#[derive(Clone)]
 pub(crate) struct Matrices {
     transcript: Transcript,
     layout: Layout,
@@ -84,7 +83,6 @@ impl Matrices {
 }
 
 /// The challenges after the auxiliary commitments.
-#[derive(Clone)]
 pub(crate) struct Challenges {
     transcript: Transcript,
     pub matrices: Matrices,

@@ -4,15 +4,17 @@
 
 use subtle::ConstantTimeEq;
 
-use crate::buffer::Buffer;
-use crate::challenges::Challenges;
-use crate::column_weights::Columns;
+use crate::buffer::{Buffer, collect_buffer};
+use crate::challenges::Matrices;
+use crate::column_weights::{ColumnStream, Columns, Gammas};
 use crate::constant_time::declassify_choice;
+use crate::envelope::Seed;
 use crate::errors::{RandomnessError, Rejection};
+use crate::header::Header;
 use crate::keystream::draw_randomness;
 use crate::link::{LinkResidues, add_packed_integers, compute_syndrome_shares};
 use crate::link_check::{LinkChecker, LinkSum, MAX_UPLOAD_COUNT};
-use crate::round::RoundParameters;
+use crate::round::{RoundParameters, UploadId};
 use crate::seeds::CheckedSeeds;
 use crate::shares::{Share, sample_key};
 use crate::verifier::ExpandedProof;
@@ -62,7 +64,7 @@ impl SeedChecker {
 }
 
 /// Checks the seeds of several uploads, and their link shares all at once. For 2,000,000 int32 values
-/// it takes 2 MB, and 15 kB for each upload.
+/// it takes 2 MB, and 11 kB for each upload.
 pub struct SeedBatch<'a> {
     checker: &'a LinkChecker,
     sum: LinkSum,
@@ -72,13 +74,42 @@ pub struct SeedBatch<'a> {
     invalid_indexes: Vec<usize>,
 }
 
-/// What it takes to check one upload's link shares again.
+/// What it takes to check one upload's link shares again. It has no padding, which would carry bytes of
+/// the stack into the heap.
 struct PendingUpload {
     index: usize,
-    challenges: Challenges,
-    seeds: CheckedSeeds,
+    /// Those of the [`UploadId`].
+    digests: [[u8; 32]; 2],
+    header: Vec<u8>,
+    header_digest: [u8; 32],
+    gammas: Box<Gammas>,
+    seed_indexes: Vec<usize>,
+    seeds: Buffer<Seed>,
     /// `t_j + pack(u_j)`, by seed, prime and block.
     claims: Buffer<LinkResidues>,
+}
+
+impl PendingUpload {
+    /// Derives the columns and the keys again, and adds the upload to `sum`.
+    fn add_to_sum(&self, checker: &LinkChecker, sum: &mut LinkSum) {
+        let ([member_digest, digest], round) = (self.digests, checker.round);
+        let id = UploadId {
+            round,
+            member_digest,
+            digest,
+        };
+        let header = Header::from_bytes(&id, &self.header, &self.header_digest)
+            .expect("the header was encoded with this id");
+        let stream = ColumnStream::new(&Matrices::derive(&header), &self.gammas);
+        let seeds = self.seed_indexes.iter().zip(self.seeds.iter());
+        let keys = Vec::from_iter(seeds.map(|(index, seed)| sample_key(&id, *index, seed)));
+        checker.add_upload(
+            sum,
+            &Columns::from_stream(&round.layout, stream),
+            &keys,
+            &self.claims,
+        );
+    }
 }
 
 impl SeedBatch<'_> {
@@ -132,10 +163,15 @@ impl SeedBatch<'_> {
             self.check_pending();
         }
         (self.checker).add_upload(&mut self.sum, columns, &keys, &claims);
+        let (seed_indexes, held_seeds): (_, Vec<_>) = seeds.list_seeds().unzip();
         self.pending.push(PendingUpload {
             index: self.accepted_count,
-            challenges: challenges.clone(),
-            seeds: seeds.clone(),
+            digests: [proof.id.member_digest, proof.id.digest],
+            header: seeds.header.to_bytes(),
+            header_digest: seeds.header.compute_digest(),
+            gammas: Box::new(challenges.gammas),
+            seed_indexes,
+            seeds: collect_buffer(held_seeds.into_iter().copied()),
             claims,
         });
         self.accepted_count += 1;
@@ -159,10 +195,7 @@ impl SeedBatch<'_> {
             return;
         }
         let is_false = |upload: &&PendingUpload| {
-            let (id, seeds) = (&upload.seeds.header.id, upload.seeds.list_seeds());
-            let keys = Vec::from_iter(seeds.map(|(index, seed)| sample_key(id, index, seed)));
-            let columns = Columns::new(&id.round.layout, &upload.challenges);
-            checker.add_upload(sum, &columns, &keys, &upload.claims);
+            upload.add_to_sum(checker, sum);
             !declassify_choice(checker.finalize_sum(sum))
         };
         match &pending[..] {
