@@ -26,6 +26,7 @@ class Upload:
     """One complete upload. Times are Unix times, and durations are in seconds."""
 
     node: str
+    zone: str
     ended_at: float
     duration: float
     stages: list[float]
@@ -78,7 +79,7 @@ def read_log(path: Path) -> dict[str, list[Record]]:
 
 
 def list_uploads(
-    node: str, log: dict[str, list[Record]], round_number: str
+    node: str, zone: str, log: dict[str, list[Record]], round_number: str
 ) -> Iterable[Upload]:
     """An upload's commit is the first that starts after its certificate, and of the same task."""
     commits = defaultdict(list)
@@ -108,7 +109,7 @@ def list_uploads(
                 append,
                 record["time"] - started_at - store - append,
             ]
-        yield Upload(node, record["time"], check + certify + commit_time, stages)
+        yield Upload(node, zone, record["time"], check + certify + commit_time, stages)
 
 
 def compute_quantiles(values: Iterable[float], shares: Sequence[float]) -> list[float]:
@@ -156,23 +157,27 @@ def print_receipts(uploads: list[Upload], start: float) -> None:
         "Typical (45 to 55%)": ordered[count * 45 // 100 : count * 55 // 100 + 1],
         "Slowest 1%": slowest,
     }
+    for zone in sorted({upload.zone for upload in uploads} - {""}):
+        own = [upload for upload in ordered if upload.zone == zone]
+        groups[f"Zone {zone}"] = own
+        groups[f"Zone {zone}, slowest 1%"] = own[len(own) * 99 // 100 :]
     rows = [
-        [name, fmean(upload.duration for upload in group)]
+        [name, len(group), fmean(upload.duration for upload in group)]
         + [
             fmean(times)
             for times in zip(*(upload.stages for upload in group), strict=True)
         ]
         for name, group in groups.items()
     ]
-    print_table(["Mean seconds from last byte to verdict", "All", *STAGES], rows)
+    print_table(
+        ["Mean seconds from last byte to verdict", "Uploads", "All", *STAGES], rows
+    )
+    nodes = Counter(upload.node for upload in slowest)
     intervals = Counter(
         f"{(upload.ended_at - upload.duration - start) // 10 * 10:.0f} s"
         for upload in slowest
     )
-    for label, counts in [
-        ("node", Counter(upload.node for upload in slowest)),
-        ("10 s interval", intervals),
-    ]:
+    for label, counts in [("node", nodes), ("10 s interval", intervals)]:
         shares = ", ".join(
             f"{name}: {part / len(slowest):.0%}" for name, part in counts.most_common(4)
         )
@@ -322,15 +327,13 @@ def main() -> None:
     for path in sorted(arguments.directory.glob("*/samples.jsonl")):
         header, *samples = read_records(path)
         machines.append(Machine(path.parent.name, header, samples))
-    logs = {
-        path.stem: read_log(path)
-        for path in arguments.directory.glob("*/aggregator-*.log")
-    }
-    uploads = [
-        upload
-        for node, log in logs.items()
-        for upload in list_uploads(node, log, arguments.round)
-    ]
+    logs, uploads = {}, list[Upload]()
+    for machine in machines:
+        for path in (arguments.directory / machine.name).glob("aggregator-*.log"):
+            logs[path.stem] = log = read_log(path)
+            uploads += list_uploads(
+                path.stem, machine.header["zone"], log, arguments.round
+            )
     if not uploads:
         parser.error(
             f"no log in {arguments.directory} has an upload of round {arguments.round}"
