@@ -7,8 +7,9 @@ use onesum_storage::{
 };
 use onesum_testing::wait_until_async;
 use onesum_transport::ServerConfig;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::support::backend::{
@@ -316,4 +317,38 @@ async fn public_address_requires_mutual_tls() {
     assert!(
         matches!(result, Err(BlobError::Configuration(message)) if message.contains("client_authority"))
     );
+}
+
+/// On a long link, a large write on a connection that has carried only small requests takes three times as long.
+#[tokio::test]
+async fn small_requests_take_no_connection_of_the_large_writes() {
+    let parent = tempfile::tempdir().unwrap();
+    let server = RunningStore::start_formatted(&parent.path().join("store"), None).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let volume = open_volume(&format!("http://{}", proxy.local_addr().unwrap()));
+    let write_blobs = async move {
+        let backend = volume.open_backend(Some(LABEL));
+        for (seed, size) in (0..).zip([1 << 20, 10, 1 << 20, 10]) {
+            let content = generate_content(seed, size);
+            let name = compute_name("checkpoints", &content);
+            backend.put(&name, content).await.unwrap();
+        }
+    };
+    let mut connections = JoinSet::new();
+    let forward_connections = async {
+        loop {
+            let (mut client, _) = proxy.accept().await.unwrap();
+            let mut upstream = TcpStream::connect(server.address).await.unwrap();
+            connections.spawn(async move { copy_bidirectional(&mut client, &mut upstream).await });
+        }
+    };
+    tokio::select! {
+        () = write_blobs => {}
+        () = forward_connections => {}
+    }
+    let results = connections.join_all().await.into_iter();
+    let sent_bytes = Vec::from_iter(results.map(|result| result.unwrap().0));
+    let is_small = |&byte_count: &u64| byte_count < 1 << 20;
+    assert!(sent_bytes.iter().any(is_small), "{sent_bytes:?}");
+    assert!(!sent_bytes.iter().all(is_small), "{sent_bytes:?}");
 }

@@ -21,9 +21,14 @@ use crate::{LabelCondition, Volume, VolumeLabel};
 /// The characters of an error response that a message quotes.
 const MAX_QUOTED_LENGTH: usize = 200;
 
+/// A write of this size needs a wider TCP window than a connection that has carried only small requests has.
+const MIN_LARGE_WRITE_BYTES: usize = 1 << 20;
+
 #[derive(Clone)]
 pub(super) struct RemoteVolume {
     client: NodeClient,
+    /// Large writes have their own connections, so that each finds a window that an earlier one has widened.
+    large_write_client: NodeClient,
     /// Without a trailing `/`.
     base_url: String,
 }
@@ -40,8 +45,11 @@ impl RemoteVolume {
         if url.starts_with("https:") && tls.is_none() {
             return Err(reject("https needs a client certificate"));
         }
+        let create_client =
+            || NodeClient::new(tls).map_err(|error| reject(&format_error_chain(&error)));
         Ok(Self {
-            client: NodeClient::new(tls).map_err(|error| reject(&format_error_chain(&error)))?,
+            client: create_client()?,
+            large_write_client: create_client()?,
             base_url: url.trim_end_matches('/').to_owned(),
         })
     }
@@ -94,7 +102,12 @@ impl Backend for RemoteBackend {
     }
 
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
-        let request = self.build_blob_request(Method::PUT, name);
+        let mut request = self.build_blob_request(Method::PUT, name);
+        if content.len() >= MIN_LARGE_WRITE_BYTES {
+            let built = request.build().map_err(BackendError::from_cause)?;
+            request =
+                RequestBuilder::from_parts(self.volume.large_write_client.get_client(), built);
+        }
         // hyper omits the header for an empty body.
         let request = request.header(http::header::CONTENT_LENGTH, content.len());
         send_request(request.body(content)).await.map(drop)
