@@ -145,6 +145,7 @@ Read these first. They explain most of the design.
 - [round-clock](round-clock.md): The round clock
 - [round-control](round-control.md): Round control
 - [round-grid](round-grid.md): Returning to the grid after an outage
+- [round-time](round-time.md): Where a full-size round's time goes
 - [routine-check](routine-check.md): The routine check's sample
 - [scaling](scaling.md): Scaling on one host
 - [secrets-and-swap](secrets-and-swap.md): Keeping secrets out of swap

@@ -24,7 +24,7 @@ ROLES = {
     "enclave": "launcher",
     "simulate": "generator",
 }
-SOCKET_PATTERN = re.compile(r"\s(\S+):\d+\s+(\S+):\d+\s.*\bbytes_acked:(\d+)")
+SOCKET_PATTERN = re.compile(r" bytes_acked:(\d+)")
 SOCKET_COMMAND = ["ss", "--tcp", "--info", "--numeric", "--no-header", "--oneline"]
 # Listing every open socket is slow on a busy aggregator.
 SOCKET_INTERVAL_SECONDS = 10
@@ -67,7 +67,8 @@ def count_sent_bytes(lines: Iterable[str], totals: Counter[str]) -> None:
     """Adds each socket's acknowledged bytes to the total of its peer's address."""
     for line in lines:
         if match := SOCKET_PATTERN.search(line):
-            totals[match[2]] += int(match[3])
+            peer = line.split(maxsplit=5)[4]
+            totals[peer.rpartition(":")[0]] += int(match[1])
 
 
 def main() -> None:

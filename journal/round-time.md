@@ -1,0 +1,47 @@
+# Where a full-size round's time goes
+
+`benchmarks/round` made these tables from each aggregator's `timing` records and each machine's counters. The load is `scenarios/full-size.toml`, with every phone downloading a model of 4 MB.
+
+## Before the work on speed
+
+This is the first round of [run A1](zones-at-scale.md), with the service of commit 3104aaf8: 27,531 members on 67 virtual machines (AMD EPYC with AVX-512) and a tunnelled network.
+Two of the 26 aggregators were 125 ms from all other servers.
+
+| Time | Measured | Limit | How the limit was counted |
+|---|--:|--:|---|
+| The round, to its result | 182.4 s | 180.3 s | The deadline fixes 180 s, whatever the hardware |
+| Its work, if the phones sent at once | | 64 s | 733 GB of uploads, models and checkpoints through 26 machines, at the 440 MB/s of plain TCP. The replicas need 41 s with full batches, and took 91 s of their 18 workers. |
+| Close to result | 1.83 s | 0.3 s | Read and gather 14 MB at 440 MB/s each, unmask in 0.06 s, and store five copies of 10 MB |
+| A typical receipt | 1.01 s | 0.11 s | Check 0.01 s, certify 0.02 s, two copies of a 14 MB checkpoint 0.06 s, two durable writes 0.02 s |
+
+| Seconds after the first upload | 50% | 90% | All |
+|---|--:|--:|--:|
+| Uploads: last byte | 90.2 | 150.9 | 178.5 |
+| Uploads: verdict | 91.5 | 152.5 | 179.2 |
+| Aggregators: last verdict | 178.7 | 178.9 | 179.2 |
+| The round closes; has its result | | | 178.5; 180.3 |
+
+| Mean seconds from last byte to verdict | All | Check | Certify | Wait for the commit | Add and store | Append | Watermark |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 1.01 | 0.01 | 0.07 | 0.63 | 0.20 | 0.01 | 0.08 |
+| Slowest 1% | 5.14 | 0.02 | 0.23 | 1.32 | 1.58 | 0.28 | 1.70 |
+| The far aggregators | 3.00 | 0.01 | 0.22 | 0.86 | 1.31 | 0.25 | 0.36 |
+
+Finalization took 0.81 s to add the checkpoints, 0.26 s for the release, 0.39 s to unmask, 0.25 s to store the sum and 0.04 s to decide, one after the other.
+
+| Share of the cores, until 90% of the verdicts | Computing | Sending: kernel and tunnel | Disk | Taken by the host | Waiting | For |
+|---|--:|--:|--:|--:|--:|---|
+| 26 aggregators x 4 cores | 5% | 24% | 0% | 16% | 55% | Phones' bytes |
+| 6 replicas x 4 | 40% | 7% | 1% | 8% | 44% | Batches |
+| 6 stores x 4 | 3% | 17% | 2% | 6% | 72% | Checkpoints |
+| 3 etcd members x 2 | 8% | 18% | 2% | 7% | 65% | Commits |
+
+**Why the last were last.**
+
+- The last 10% of the uploads are the phones' own: slow uplinks, and the burst at the deadline.
+- 96% of the slowest receipts were at the two far aggregators, whose checkpoints took 1.3 s. The first guess was that the hedge cancelled their writes. It does not. The sockets showed that most checkpoints
+  went over a connection that had carried only small requests, so each waited for TCP's window to open. One on a connection that a checkpoint had used took 0.4 s.
+- The slowest near aggregator was on a machine that lost 60% of its time to its host.
+
+**What that says.** Only the replicas were busy. They took 59 ms for each member, against 27 ms in their benchmark, because 26 aggregators make batches of one or two uploads.
+A typical receipt mostly waits for the commit interval, which is a trade against the checkpoints' 117 GB.
