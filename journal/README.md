@@ -135,6 +135,7 @@ Read these first. They explain most of the design.
 - [replica-addresses](replica-addresses.md): How aggregators find a new replica
 - [replica-migration](replica-migration.md): Migrating a replica's state
 - [replica-stores](replica-stores.md): Queries beside a replica's disk, and hedges at many aggregators
+- [replica-throughput](replica-throughput.md): Fifty tasks at the replicas, and the fixed cost of a batch
 - [reshaped-lineage](reshaped-lineage.md): A lineage through a reshape
 - [resident-staging](resident-staging.md): Resident staging
 - [restore-and-activate](restore-and-activate.md): Restore loads data, and activate switches ledgers

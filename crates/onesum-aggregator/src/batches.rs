@@ -23,6 +23,9 @@ use crate::error::Result;
 /// Batch files read at once.
 const CONCURRENT_READ_COUNT: usize = 8;
 
+/// Fewer new members wait for the next probe, since a request costs a replica as much as several of them.
+const MIN_FEED_COUNT: u32 = 32;
+
 /// The certified batches of one commit, in the order of their members.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchList(Vec<StoredBatch>);
@@ -151,7 +154,8 @@ impl Feeder {
         loop {
             let growth = self.view.wait_for_value(|head| {
                 let log = self.view.get_log(head.open_round()).ok()?;
-                Some((log.round(), log.count_members())).filter(|size| Some(*size) != reported)
+                Some((log.round(), log.count_members() / MIN_FEED_COUNT))
+                    .filter(|size| Some(*size) != reported)
             });
             reported = Some(growth.await);
             self.quorum.wake_feeder();

@@ -53,6 +53,13 @@ impl RoundSecretKey {
         Self(Kem::derive_keypair(key_material).0)
     }
 
+    /// Opens a stream that only the holder of this key can compute, and that is unique to `input`.
+    pub(crate) fn open_private_stream(&self, input: &[u8; 32]) -> Keystream {
+        let mut material = Zeroizing::new([*input; 2]);
+        self.0.write_exact(&mut material[0]);
+        Keystream::new("onesum v3 wrapped seeds", material.as_flattened(), 0)
+    }
+
     /// Returns the key to which devices and other replicas seal.
     pub fn to_public_key(&self) -> RoundPublicKey {
         RoundPublicKey(Kem::sk_to_pk(&self.0))

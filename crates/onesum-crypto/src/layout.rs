@@ -280,6 +280,11 @@ impl Layout {
         self.shape.dimension
     }
 
+    /// The degree of the ring.
+    pub fn degree(&self) -> Degree {
+        self.degree
+    }
+
     /// The width of a value in bits, including its sign. For floats, it is the width of the larger bound.
     pub fn value_bits(&self) -> u32 {
         self.shape.value_bits

@@ -22,6 +22,34 @@ pub struct CheckedSeeds {
     seeds: Buffer<Seed>,
 }
 
+/// A replica's [`CheckedSeeds`], encrypted under its round key. They open much faster than an envelope.
+#[derive(Clone)]
+pub struct WrappedSeeds(Vec<Seed>);
+
+impl WrappedSeeds {
+    /// Decrypts the seeds, and compares each with `header`. That fails if any argument differs from those of
+    /// [`CheckedSeeds::wrap_seeds`].
+    pub fn unwrap_seeds(
+        &self,
+        header: &Header,
+        replica_index: usize,
+        key: &RoundSecretKey,
+    ) -> Result<CheckedSeeds, SeedError> {
+        let round = &header.id.round;
+        round.check_replica_index(replica_index)?;
+        let mut seeds = apply_pad(&self.0, header, key);
+        seeds[replica_index] = Seed::default();
+        for index in round.list_seed_indexes([replica_index]) {
+            check_seed(header, index, &seeds[index])?;
+        }
+        Ok(CheckedSeeds {
+            header: header.clone(),
+            replica_index,
+            seeds,
+        })
+    }
+}
+
 impl CheckedSeeds {
     /// Opens the envelope that the device sealed to the replica at `replica_index`.
     pub fn open_envelope(
@@ -74,6 +102,11 @@ impl CheckedSeeds {
         Ok(context.seal_seeds(recipient_key, &common_seeds, self.seeds.as_flattened()))
     }
 
+    /// Encrypts the seeds under `key`.
+    pub fn wrap_seeds(&self, key: &RoundSecretKey) -> WrappedSeeds {
+        WrappedSeeds(apply_pad(&self.seeds, &self.header, key).to_vec())
+    }
+
     /// Lists each seed after its index.
     pub(crate) fn list_seeds(&self) -> impl Iterator<Item = (usize, &Seed)> {
         let indexes = self.header.id.round.list_seed_indexes([self.replica_index]);
@@ -103,10 +136,7 @@ impl CheckedSeeds {
             let mut plaintext = context.open_seeds(key, envelope, indexes.len())?;
             classify(&mut plaintext);
             for (&index, seed) in indexes.iter().zip(plaintext.as_chunks().0) {
-                if !declassify_choice(hash_seed(id, index, seed).ct_eq(&header.seed_digests[index]))
-                {
-                    return Err(SeedError::Digest(index));
-                }
+                check_seed(header, index, seed)?;
                 seeds[index] = *seed;
             }
             missing_indexes.retain(|index| !indexes.contains(index));
@@ -120,6 +150,25 @@ impl CheckedSeeds {
             }),
         }
     }
+}
+
+fn check_seed(header: &Header, index: usize, seed: &Seed) -> Result<(), SeedError> {
+    let is_equal = hash_seed(&header.id, index, seed).ct_eq(&header.seed_digests[index]);
+    (declassify_choice(is_equal).then_some(())).ok_or(SeedError::Digest(index))
+}
+
+/// A header fixes its seeds, so no pad encrypts two plaintexts.
+fn apply_pad(seeds: &[Seed], header: &Header, key: &RoundSecretKey) -> Buffer<Seed> {
+    let mut result = Buffer::<Seed>::new(header.id.round.seed_count);
+    (key.open_private_stream(&header.compute_digest())).fill(&mut result);
+    for (byte, seed_byte) in result
+        .as_flattened_mut()
+        .iter_mut()
+        .zip(seeds.as_flattened())
+    {
+        *byte ^= seed_byte;
+    }
+    result
 }
 
 /// Copies the `seeds` at `indexes`.

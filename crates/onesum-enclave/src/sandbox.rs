@@ -15,10 +15,10 @@ use seccompiler::{
     SeccompFilter, SeccompRule,
 };
 
-use crate::Workers;
 use crate::memory_lock::{
     LockedMemory, MemoryLockError, lock_all_memory, lock_stacks_and_heap, require_lock_or_no_swap,
 };
+use crate::{MIN_WORKER_COUNT, Workers, count_workers};
 
 const ZERO_LIMIT: Rlimit = Rlimit {
     current: Some(0),
@@ -62,9 +62,13 @@ pub fn enter_sandbox(has_swap: bool) -> Result<(SandboxReport, Workers), Sandbox
     process::setrlimit(Resource::Core, ZERO_LIMIT)?;
     let is_all_locked = lock_all_memory(has_swap);
     let maps = (!is_all_locked).then(|| File::open("/proc/self/maps"));
+    let worker_count = match has_swap && !is_all_locked {
+        true => MIN_WORKER_COUNT,
+        false => count_workers(),
+    };
     let is_landlock_enforced = deny_file_access()?;
     // A thread inherits the Landlock domain, and the filter then covers all threads at once.
-    let workers = Workers::spawn_threads().map_err(SandboxError::Thread)?;
+    let workers = Workers::spawn_threads(worker_count).map_err(SandboxError::Thread)?;
     let locked_memory = match maps {
         None => LockedMemory::All,
         Some(maps) => {

@@ -13,7 +13,7 @@ use std::{fs, io};
 use common::Cluster;
 use common::load::Load;
 use futures::future::join_all;
-use onesum_enclave::WORKER_COUNT;
+use onesum_enclave::{MAX_WORKER_COUNT, count_workers};
 use onesum_protocol::ValueType;
 
 /// Each measurement takes about this many uploads.
@@ -50,19 +50,19 @@ async fn measure_task(value_type: &str, [replica_count, dimension, max_clients]:
     load.release_first_round().await;
     let full_count = load.uploads.len();
     println!(
-        "{dimension} {value_type}, {replica_count} replicas, max_clients {max_clients}, {WORKER_COUNT} workers: {} bytes for {full_count} uploads",
+        "{dimension} {value_type}, {replica_count} replicas, max_clients {max_clients}, {} workers: {} bytes for {full_count} uploads",
+        count_workers(),
         load.encode_batch(full_count, true).len()
     );
     for (role, verifies_proofs) in [("verifier", true), ("seed checker", false)] {
         for batch_size in [full_count, 1] {
-            let call = load.encode_batch(batch_size, verifies_proofs);
             let (caller_count, repeat_count) = (
-                2 * WORKER_COUNT,
-                UPLOAD_COUNT / 2 / WORKER_COUNT / batch_size,
+                2 * MAX_WORKER_COUNT,
+                UPLOAD_COUNT / 2 / MAX_WORKER_COUNT / batch_size,
             );
             let sign_batches = async |_| {
                 for _ in 0..repeat_count {
-                    load.sign_batch(&call).await;
+                    load.sign_batch(batch_size, verifies_proofs).await;
                 }
             };
             let work = join_all((0..caller_count).map(sign_batches));

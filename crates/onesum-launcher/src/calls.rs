@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use onesum_enclave::host::{HostFrame, write_frame};
+use bytes::{Buf, Bytes};
+use onesum_enclave::host::{HostFrame, write_frame, write_request_prefix};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -25,8 +25,8 @@ pub(crate) struct Call {
 pub(crate) struct Caller {
     pub is_job: bool,
     pub reply_sender: oneshot::Sender<Vec<u8>>,
-    /// Held until the reply, also if the caller disconnects. This bounds every queue on its path.
-    pub _slot: OwnedSemaphorePermit,
+    /// Held until the reply or the job's start, also if the caller disconnects. This bounds every queue on its path.
+    pub slot: Option<OwnedSemaphorePermit>,
 }
 
 impl Caller {
@@ -61,11 +61,16 @@ impl PendingCalls {
                 if let Some(permit) = &permit {
                     write_frame(&mut frame, permit)?;
                 }
-                write_frame(&mut frame, &HostFrame::Request(id, request.into()))?;
-                to_enclave.write_all(&frame).await?;
+                write_request_prefix(&mut frame, id, request.len())?;
+                (to_enclave.write_all_buf(&mut frame.as_slice().chain(request))).await?;
             }
         }
         Ok(())
+    }
+
+    /// Returns `false` unless the request `id` is pending.
+    pub fn release_slot(&self, id: u64) -> bool {
+        (self.0.lock().get_mut(&id)).is_some_and(|caller| caller.slot.take().is_some())
     }
 
     pub fn take_caller(&self, id: u64) -> Option<Caller> {

@@ -6,18 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use onesum_enclave::WORKER_COUNT;
 use onesum_enclave::message::MAX_REQUEST_BYTES;
 use onesum_protocol::TaskId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-/// The bytes of the jobs in the enclave. Further jobs wait here, at most one for each connection, and are
-/// dropped when that closes.
-const MAX_JOB_BYTES: usize = (WORKER_COUNT + 1) * MAX_REQUEST_BYTES;
+/// The bytes of the jobs that the enclave has and has not started. Further jobs wait here, at most one for
+/// each connection, and are dropped when that closes.
+const MAX_JOB_BYTES: usize = MAX_REQUEST_BYTES;
 
-/// The jobs in the enclave, if they are small: one at each worker, and one that it starts next.
-pub(crate) const MAX_JOB_COUNT: usize = 2 * WORKER_COUNT;
+/// The number of those jobs, if they are small. Workers that end together each find one.
+pub(crate) const MAX_JOB_COUNT: usize = 4;
 
 /// Bounds the memory for task ids, which a request does not prove. A forgotten task only gains one early turn.
 const MAX_IDLE_TASK_COUNT: usize = 256;
@@ -58,7 +57,7 @@ impl JobQueue {
         }
     }
 
-    /// Waits until a job of `job_size` bytes may enter the enclave. Hold the permit until its reply.
+    /// Waits until a job of `job_size` bytes may enter the enclave. Hold the permit until the job starts.
     pub async fn admit_job(
         &self,
         task_id: Option<TaskId>,

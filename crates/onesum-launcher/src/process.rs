@@ -9,6 +9,9 @@ use tokio::process::{Child, Command};
 
 use crate::binary::{BINARY_NAME, MeasuredBinary};
 
+/// The most that Linux gives an unprivileged process by default.
+const PIPE_BYTES: usize = 1 << 20;
+
 /// The launcher's ends of the enclave's standard input and output.
 pub(crate) struct Pipes {
     pub to_enclave: PipeWriter,
@@ -25,6 +28,10 @@ pub(crate) struct Pipes {
 pub(crate) fn spawn_enclave(binary: &MeasuredBinary) -> io::Result<(Child, Pipes)> {
     let (input, to_enclave) = io::pipe()?;
     let (from_enclave, output) = io::pipe()?;
+    for pipe in [&to_enclave, &output] {
+        // A user's pipes may have reached the host's limit. Each large frame then takes more wake-ups.
+        let _ = rustix::pipe::fcntl_setpipe_size(pipe, PIPE_BYTES);
+    }
     let mut command = Command::new(binary.to_path());
     command
         .arg0(BINARY_NAME)

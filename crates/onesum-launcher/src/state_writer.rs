@@ -72,9 +72,7 @@ fn run_writer<S>(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tokio::sync::{Semaphore, oneshot};
+    use tokio::sync::oneshot;
 
     use super::*;
 
@@ -101,7 +99,7 @@ mod tests {
         let caller = Caller {
             is_job: false,
             reply_sender,
-            _slot: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+            slot: None,
         };
         writer.hold_reply(caller, b"reply".into()).unwrap();
         receiver

@@ -6,7 +6,7 @@ use common::Cluster;
 use common::load::Load;
 use futures::future::join_all;
 use onesum_crypto::{MAX_CLIENTS, MAX_DIMENSION};
-use onesum_enclave::WORKER_COUNT;
+use onesum_enclave::MAX_WORKER_COUNT;
 use onesum_protocol::ENCLAVE_MEMORY_CAP_BYTES;
 
 /// Its proofs take the most memory to verify.
@@ -30,7 +30,7 @@ async fn largest_task_fits_the_cap_while_feeders_reset_each_other() {
             assert!(load.feed_batches(&load.batches[0]).await);
         }
     };
-    let feeders = join_all((0..2 * WORKER_COUNT).map(run_feeder));
+    let feeders = join_all((0..2 * MAX_WORKER_COUNT).map(run_feeder));
     tokio::join!(feeders, load.run_everything(3));
     let peak_bytes = cluster.read_process_status(0).vmpeak.unwrap() << 10;
     println!("{peak_bytes} bytes of address space");

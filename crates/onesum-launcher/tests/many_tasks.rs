@@ -10,7 +10,7 @@ use onesum_quorum::testing::create_task;
 const TASK_COUNT: usize = 50;
 
 /// These tasks have full batches, and close their first rounds together. Their sums do not all fit.
-const BUSY_TASK_COUNT: usize = 4;
+const BUSY_TASK_COUNT: usize = 6;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn fifty_full_size_tasks_share_one_replica_under_the_memory_target() {
@@ -33,9 +33,8 @@ async fn fifty_full_size_tasks_share_one_replica_under_the_memory_target() {
     assert!((2..BUSY_TASK_COUNT).contains(&fed_count), "{fed_count}");
 
     let sign_batches = async |load: &Load| {
-        let call = load.encode_batch(load.uploads.len(), true);
         let repeat_count = if load.uploads.len() > 1 { 8 } else { 1 };
-        join_all((0..repeat_count).map(|_| load.sign_batch(&call))).await;
+        join_all((0..repeat_count).map(|_| load.sign_batch(load.uploads.len(), true))).await;
         load.feed_batches(&load.batches[1]).await;
     };
     let releases = join_all(

@@ -4,7 +4,7 @@ mod common;
 
 use common::Cluster;
 use common::load::{Load, MAX_PEAK_BYTES};
-use onesum_enclave::WORKER_COUNT;
+use onesum_enclave::MIN_WORKER_COUNT;
 use procfs::process::{MMapPath, MemoryMap, Process, VmFlags};
 use rustix::process::{Resource, Rlimit, geteuid, setrlimit};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
@@ -45,14 +45,15 @@ async fn full_size_load_fits_the_cap_and_keys_stay_locked_under_the_default_limi
         mapping.pathname == MMapPath::Anonymous
             && mapping.address.1 - mapping.address.0 >= 128 << 10
     });
-    assert!(worker_stacks.count() >= WORKER_COUNT, "{mappings:?}");
+    assert!(worker_stacks.count() >= MIN_WORKER_COUNT, "{mappings:?}");
 }
 
 async fn run_load(cluster: &Cluster, load: &Load) {
     load.release_first_round().await;
     load.run_everything(2).await;
     let status = cluster.read_process_status(0);
+    println!("{} bytes of address space", status.vmpeak.unwrap() << 10);
     assert!(status.vmpeak.unwrap() << 10 <= MAX_PEAK_BYTES, "{status:?}");
-    let stack_kibibytes = status.vmstk.unwrap() + WORKER_COUNT as u64 * WORKER_STACK_KIBIBYTES;
+    let stack_kibibytes = status.vmstk.unwrap() + MIN_WORKER_COUNT as u64 * WORKER_STACK_KIBIBYTES;
     assert!(status.vmlck.unwrap() >= stack_kibibytes, "{status:?}");
 }

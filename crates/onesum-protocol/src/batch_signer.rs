@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::{BatchVerifier, ExpandedProof, RoundParameters, SeedBatch, SeedChecker};
+use onesum_crypto::{
+    BatchVerifier, ExpandedProof, RoundParameters, RowSums, SeedBatch, SeedChecker,
+};
 
 use crate::batch::{check_batch_size, hash_row_sums};
 use crate::upload::decode_proof;
+use crate::upload_cache::{CheckStage, SeedOpener, UploadKey};
 use crate::{
     BatchError, BatchStatement, CertificateError, Digest, Hashable, Round, RoundSecretKey,
-    SigningKey, Task, UploadError, UploadView, ViewError, Vote,
+    SigningKey, Task, UploadCache, UploadError, UploadView, ViewError, Vote,
 };
 
 /// What a replica needs to vote on the uploads of one round and model.
@@ -27,6 +30,8 @@ pub struct BatchSigner<'a> {
     pub voting_key: &'a SigningKey,
     /// Its private weights for [`Round::to_parameters`].
     pub seed_checker: &'a SeedChecker,
+    /// The uploads that it has checked recently.
+    pub cache: &'a UploadCache,
 }
 
 impl BatchSigner<'_> {
@@ -49,6 +54,17 @@ impl BatchSigner<'_> {
             .then(|| BatchVerifier::new(&parameters))
             .transpose()?;
         let mut seed_batch = self.seed_checker.start_batch();
+        let (stage, mut cached_rows) = match verifies_proofs {
+            true => (CheckStage::Proof, Some(RowSums::new(parameters.layout()))),
+            false => (CheckStage::Seeds, None),
+        };
+        let opener = self.build_opener();
+        let keys = Vec::from_iter(
+            uploads
+                .iter()
+                .map(|upload| opener.compute_key(&upload.member)),
+        );
+        let mut cached_indexes = Vec::new();
         let (mut device_ids, mut accepted_indexes, mut rejections) =
             (BTreeSet::new(), Vec::new(), Vec::new());
         for (upload, index) in uploads.into_iter().zip(0_u8..) {
@@ -56,11 +72,17 @@ impl BatchSigner<'_> {
             let is_entry_valid = (are_entries_valid || round.validate_entry(entry).is_ok())
                 && device_ids.insert(entry.device_id());
             let verdict = match is_entry_valid {
-                true => self.check_seeds(&parameters, &upload, &mut seed_batch),
+                true => self.check_seeds(
+                    &parameters,
+                    (keys[usize::from(index)], &upload),
+                    &mut seed_batch,
+                    (stage, cached_rows.as_mut()),
+                ),
                 false => Err(UploadRejection::Entry),
             };
             match verdict {
-                Ok(proof) => {
+                Ok(None) => cached_indexes.push(index),
+                Ok(Some(proof)) => {
                     verifier
                         .iter_mut()
                         .for_each(|verifier| verifier.add_proof(&proof));
@@ -84,11 +106,18 @@ impl BatchSigner<'_> {
             rejections.push((accepted_indexes.remove(*position), rejection));
         }
         rejections.sort_unstable_by_key(|&(index, _)| index);
+        for &index in &accepted_indexes {
+            self.cache.record_stage(keys[usize::from(index)], stage);
+        }
+        accepted_indexes.extend(cached_indexes);
+        accepted_indexes.sort_unstable();
 
         let has_members = !accepted_indexes.is_empty();
-        let row_sums = verdict
-            .filter(|_| has_members)
-            .map(|verdict| verdict.row_sums.to_bytes());
+        let row_sums =
+            (verdict.zip(cached_rows).filter(|_| has_members)).map(|(verdict, mut row_sums)| {
+                row_sums.add_sums(&verdict.row_sums);
+                row_sums.to_bytes()
+            });
         let accepted_entries = accepted_indexes
             .iter()
             .map(|&index| &entries[usize::from(index)]);
@@ -102,14 +131,26 @@ impl BatchSigner<'_> {
         })
     }
 
+    fn build_opener(&self) -> SeedOpener<'_> {
+        SeedOpener {
+            cache: self.cache,
+            round: self.round,
+            replica_index: self.replica_index,
+            round_key: self.round_key,
+        }
+    }
+
+    /// Adds `upload` to `seed_batch`. If it has already passed `stage`, this only adds its rows to
+    /// `cached_rows`, and returns `None`.
     fn check_seeds(
         &self,
         parameters: &RoundParameters,
-        upload: &UploadView,
+        (key, upload): (UploadKey, &UploadView),
         seed_batch: &mut SeedBatch,
-    ) -> Result<ExpandedProof, UploadRejection> {
+        (stage, cached_rows): (CheckStage, Option<&mut RowSums>),
+    ) -> Result<Option<ExpandedProof>, UploadRejection> {
         let member = &upload.member;
-        let (proof, _) = decode_proof(
+        let (proof, header) = decode_proof(
             parameters,
             &member.entry,
             member.envelopes_digest,
@@ -119,15 +160,18 @@ impl BatchSigner<'_> {
             UploadError::Damaged => UploadRejection::Damaged,
             UploadError::Invalid(_) => UploadRejection::Proof,
         })?;
-        let seeds = (member.open_seeds(self.round, self.replica_index, self.round_key)).map_err(
-            |error| match error {
+        let (seeds, passed_stage) =
+            (self.build_opener().open_seeds(key, member)).map_err(|error| match error {
                 ViewError::Damaged => UploadRejection::Damaged,
                 ViewError::Envelope => UploadRejection::Envelope,
-            },
-        )?;
+            })?;
+        if passed_stage >= stage {
+            let result = cached_rows.map(|rows| rows.add_member(&header, proof.row_commitments()));
+            return (result.transpose().map(|_| None)).map_err(|_| UploadRejection::Proof);
+        }
         let proof = ExpandedProof::new(proof);
         match (seed_batch.add_upload(&proof, &seeds)).map_err(UploadError::from) {
-            Ok(()) => Ok(proof),
+            Ok(()) => Ok(Some(proof)),
             Err(UploadError::Damaged) => Err(UploadRejection::Damaged),
             Err(UploadError::Invalid(_)) => Err(UploadRejection::Seeds),
         }

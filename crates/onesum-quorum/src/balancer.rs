@@ -1,8 +1,10 @@
 //! Limits the batches that one client certifies at once, and ranks the replicas for each.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use onesum_protocol::{CertifiedBatch, Digest, UploadPrefix, Vote};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -57,6 +59,9 @@ pub(crate) const OVERTAKEN_COOLDOWN: Duration = Duration::from_secs(5);
 /// The same after a false reply. Each further one would cost its batch another round trip.
 const FALSE_REPLY_COOLDOWN: Duration = Duration::from_secs(30);
 
+/// The latest batches whose signers are remembered. A batch is certified again within a commit or two, if at all.
+const MAX_SIGNED_BATCH_COUNT: usize = 32;
+
 /// What the batches of one client share.
 pub(crate) struct Balancer {
     active_slots: Semaphore,
@@ -72,13 +77,21 @@ struct BalancerState {
     verifier_latency: Duration,
     /// The same for each upload, without the round trips. It follows a rise at once.
     upload_latency: Duration,
-    /// The uploads in the last verifier's reply, and its time.
-    last_reply: Option<(usize, Instant)>,
+    /// The time of the last verifier's reply.
+    replied_at: Option<Instant>,
+    /// Its uploads, and the last time of it or of a large batch. Steady uploads keep it valid between
+    /// two replies, so that they are not taken for a burst.
+    proven_size: Option<(usize, Instant)>,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
     /// By replica index.
     replicas: Vec<ReplicaLoad>,
+    /// The header digests and the signers of each, from the newest.
+    signed_batches: VecDeque<(Vec<Digest>, Signers)>,
 }
+
+/// The indexes of the replicas that have checked a batch: at 0 only its seeds, and at 1 also its proofs.
+pub(crate) type Signers = [Vec<u8>; 2];
 
 #[derive(Clone, Default)]
 struct ReplicaLoad {
@@ -97,6 +110,8 @@ pub(crate) struct Rank {
     is_failing: bool,
     /// Whether the replica lacks an envelope of the batch, which a repair must first supply.
     needs_repair: bool,
+    /// False for a replica that has already checked the batch's uploads, and so answers from its cache.
+    must_check: bool,
     cost: usize,
     rotated_index: usize,
 }
@@ -121,9 +136,11 @@ impl Balancer {
                 active_limit: MAX_ACTIVE_BATCHES,
                 verifier_latency: Duration::ZERO,
                 upload_latency: Duration::ZERO,
-                last_reply: None,
+                replied_at: None,
+                proven_size: None,
                 batch_count: 0,
                 replicas: vec![ReplicaLoad::default(); replica_count],
+                signed_batches: VecDeque::new(),
             }),
         }
     }
@@ -145,6 +162,11 @@ impl Balancer {
             }
         };
         let mut state = self.state.lock();
+        if let Some((_, time)) =
+            (state.proven_size.as_mut()).filter(|_| upload_count > MIN_BATCH_LIMIT)
+        {
+            *time = Instant::now();
+        }
         state.batch_count = state.batch_count.wrapping_add(1);
         (slots, state.batch_count)
     }
@@ -167,7 +189,8 @@ impl Balancer {
         let mut state = self.state.lock();
         let upload_latency = latency.saturating_sub(round_trip) / upload_count as u32;
         state.upload_latency = upload_latency.max((3 * state.upload_latency + upload_latency) / 4);
-        state.last_reply = Some((upload_count, Instant::now()));
+        state.replied_at = Some(Instant::now());
+        state.proven_size = Some((upload_count, Instant::now()));
         state.verifier_latency = (3 * state.verifier_latency + latency) / 4;
         if latency > round_trip + MAX_UNQUEUED_LATENCY {
             state.active_limit = (state.active_limit - 1).max(MIN_ACTIVE_BATCHES);
@@ -180,8 +203,34 @@ impl Balancer {
     pub fn get_batch_limit(&self) -> usize {
         let state = self.state.lock();
         let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
-        let doubled_size = 2 * state.get_recent_size().unwrap_or(0);
+        let doubled_size = 2 * state.get_proven_size();
         upload_count.min(doubled_size).max(MIN_BATCH_LIMIT)
+    }
+
+    pub fn record_signers(&self, batch: &CertifiedBatch) {
+        let digests = batch
+            .list_entries()
+            .map(|entry| entry.header_digest)
+            .collect();
+        let list_indexes = |votes: &Vec<Vote>| votes.iter().map(|vote| vote.signer_index).collect();
+        let signers = [
+            &batch.certificate.checker_votes,
+            &batch.certificate.verifier_votes,
+        ]
+        .map(list_indexes);
+        let batches = &mut self.state.lock().signed_batches;
+        batches.truncate(MAX_SIGNED_BATCH_COUNT - 1);
+        batches.push_front((digests, signers));
+    }
+
+    /// Returns the signers of a recent batch that had the first of `uploads`, and has lost another upload.
+    pub fn find_signers(&self, uploads: &[UploadPrefix]) -> Option<Signers> {
+        let digests = Vec::from_iter(uploads.iter().map(|upload| upload.entry().header_digest));
+        let first_digest = digests.first()?;
+        let batches = &self.state.lock().signed_batches;
+        let (earlier, signers) =
+            (batches.iter()).find(|(earlier, _)| earlier.contains(first_digest))?;
+        (earlier.iter().any(|digest| !digests.contains(digest))).then(|| signers.clone())
     }
 
     pub fn get_verifier_latency(&self) -> Duration {
@@ -202,9 +251,9 @@ impl Balancer {
         let _turn = queue.lock().await;
         let slot_count = {
             let state = self.state.lock();
-            let upload_latency = match state.get_recent_size() {
-                Some(_) => state.upload_latency,
-                None => state
+            let upload_latency = match state.replied_at {
+                Some(time) if time.elapsed() <= MAX_REPLY_AGE => state.upload_latency,
+                _ => state
                     .upload_latency
                     .max(MAX_ACTIVE_WORK / INITIAL_UPLOAD_COUNT),
             };
@@ -225,6 +274,11 @@ impl Quorum {
     /// gains nothing by starting another batch before it is full.
     pub fn count_waiting_batches(&self) -> usize {
         self.0.balancer.waiting_count.load(Ordering::Relaxed)
+    }
+
+    /// Estimates the time from a batch's calls to their replies.
+    pub fn estimate_batch_latency(&self) -> Duration {
+        self.0.balancer.get_verifier_latency()
     }
 
     /// Counts the replica's replies that this client, or the other replicas, have contradicted.
@@ -248,6 +302,7 @@ impl Quorum {
         replica_index: u8,
         batch_number: usize,
         needs_repair: bool,
+        must_check: bool,
     ) -> Rank {
         let is_down = self.lock_observations(replica_index).is_working == Some(false);
         let replica_count = self.replica_count();
@@ -256,6 +311,7 @@ impl Quorum {
             has_lied: load.has_lied(),
             is_failing: is_down || load.cooldown_end > Some(Instant::now()),
             needs_repair,
+            must_check,
             cost: load.cost,
             rotated_index: (batch_number % replica_count + usize::from(replica_index))
                 % replica_count,
@@ -264,10 +320,12 @@ impl Quorum {
 }
 
 impl BalancerState {
-    /// Returns the uploads in the last verifier's reply, if that is recent.
-    fn get_recent_size(&self) -> Option<usize> {
-        let (upload_count, replied_at) = self.last_reply?;
-        (replied_at.elapsed() <= MAX_REPLY_AGE).then_some(upload_count)
+    /// Returns the uploads in the last verifier's reply, or zero after a pause.
+    fn get_proven_size(&self) -> usize {
+        (self
+            .proven_size
+            .filter(|(_, time)| time.elapsed() <= MAX_REPLY_AGE))
+        .map_or(0, |(size, _)| size)
     }
 }
 

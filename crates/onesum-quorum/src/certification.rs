@@ -18,7 +18,7 @@ use onesum_protocol::{
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::balancer::{FAILURE_COOLDOWN, OVERTAKEN_COOLDOWN};
+use crate::balancer::{FAILURE_COOLDOWN, OVERTAKEN_COOLDOWN, Signers};
 use crate::forwarding::Recipient;
 use crate::gather::require_replica;
 use crate::repair::Repair;
@@ -79,6 +79,8 @@ struct Certifier<'a> {
     round: &'a Round,
     uploads: &'a [UploadPrefix],
     batch_number: usize,
+    /// Those of the batch that the first upload was in, before that lost another.
+    earlier_signers: Signers,
     tally: Tally,
     pending: FuturesUnordered<BoxFuture<'a, Event>>,
     /// Of the calls in flight that are not overdue, by replica index.
@@ -123,6 +125,7 @@ impl Quorum {
                 round,
                 uploads,
                 batch_number,
+                earlier_signers: self.0.balancer.find_signers(uploads).unwrap_or_default(),
                 tally: Tally::new(uploads.len(), signer_count, round.quorum_size()),
                 pending: FuturesUnordered::new(),
                 start_times: BTreeMap::new(),
@@ -292,9 +295,11 @@ impl<'a> Certifier<'a> {
             let needs_repair = !unusable.is_empty() || indexes.iter().any(is_missing);
             // A replica that has answered for this batch is known to work.
             let is_new = !self.tally.has_answered(*replica_index) || !unusable.is_empty();
+            let must_check =
+                !self.earlier_signers[usize::from(is_verifier)].contains(replica_index);
             (
                 is_new,
-                quorum.rank_replica(*replica_index, self.batch_number, needs_repair),
+                quorum.rank_replica(*replica_index, self.batch_number, needs_repair, must_check),
             )
         };
         let (replica_index, unusable) =
@@ -440,6 +445,7 @@ impl<'a> Certifier<'a> {
         let replies = signers.iter().map(|&(_, reply): &(u8, &BatchReply)| reply);
         let certified = CertifiedBatch::assemble(self.round, members, replies);
         let certified = certified.expect("a quorum voted under one link, and two verifiers agree");
+        self.quorum.0.balancer.record_signers(&certified);
         let to_repair = |(ballot_key, mut envelopes): SignerRepair| Repair {
             ballot_key,
             envelopes: ((0..).zip(&indexes))

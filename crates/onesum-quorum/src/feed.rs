@@ -3,16 +3,18 @@
 //! A feeder keeps no position that matters: each reply names the members that the replica holds,
 //! and the next request continues from there. Any number of aggregators can feed at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_log::VerifiedState;
 use onesum_protocol::{MemberSet, PublicKey, RoundNumber};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::repair::ReplicaBatches;
 use crate::{BatchSource, Quorum, ReplicaError, RoundMembers, SharedMembers};
@@ -28,6 +30,10 @@ const ACCUMULATOR_COUNT: u64 = 2;
 /// forward hundreds of envelopes, and a hostile replica can let all of them fail.
 const MIN_REPAIR_DELAY: Duration = Duration::from_millis(500);
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(8);
+
+/// An open round for which a replica had no memory is offered again after this time, which then doubles.
+/// Memory is scarce for a few seconds whenever many tasks' rounds overlap with their successors.
+const MIN_DEFERRAL: Duration = Duration::from_secs(4);
 
 /// A round whose member list is final.
 pub(crate) struct ClosedRound<'a> {
@@ -57,8 +63,8 @@ impl<'a> ClosedRound<'a> {
 struct CheckedMembers {
     ballot_key: Option<PublicKey>,
     sets: BTreeMap<RoundNumber, MemberSet>,
-    /// The rounds for which it had no memory. They are fed once they are closed.
-    deferred_rounds: BTreeSet<RoundNumber>,
+    /// The rounds for which it had no memory, with the time of the last refusal and the wait after that.
+    deferred_rounds: BTreeMap<RoundNumber, (Instant, Duration)>,
 }
 
 impl Quorum {
@@ -69,7 +75,7 @@ impl Quorum {
         join_all(indexes.map(|index| self.run_replica_feeder(index, source))).await[0]
     }
 
-    /// Makes [`Self::run_feeder`] read the lists again. Call it whenever one has grown.
+    /// Makes [`Self::run_feeder`] read the lists again. Call it when one has grown. Each probe does so too.
     pub fn wake_feeder(&self) {
         self.0.feeder_wakeups.send_replace(());
     }
@@ -113,7 +119,14 @@ impl Quorum {
     async fn run_replica_feeder(&self, replica_index: u8, source: &dyn BatchSource) -> Infallible {
         let (mut wakeups, mut states) = (self.0.feeder_wakeups.subscribe(), self.subscribe_state());
         let (mut checked, mut repair_delay) = (CheckedMembers::default(), MIN_REPAIR_DELAY);
+        // Other tasks' decisions change nothing that a feed depends on.
+        let get_position = |state: &Option<VerifiedState>| {
+            let state = state.as_ref()?.state();
+            let next_round = (state.tasks.get(&self.0.task_id)).map(|task| task.next_round);
+            Some((state.link_digest, state.epoch, next_round))
+        };
         loop {
+            let position = get_position(&states.borrow());
             let result = match self.list_replicas().contains(&replica_index) {
                 true => self.feed_replica(replica_index, source, &mut checked).await,
                 false => Ok(()),
@@ -141,7 +154,7 @@ impl Quorum {
             tokio::select! {
                 biased;
                 _ = wait_for_wakeup => {}
-                _ = states.changed() => {}
+                _ = states.wait_for(|state| get_position(state) != position).map(drop) => {}
             }
         }
     }
@@ -171,7 +184,7 @@ impl Quorum {
             .sets
             .retain(|&round, _| round >= task.next_round && checked.ballot_key == ballot_key);
         checked.ballot_key = ballot_key;
-        (checked.deferred_rounds).retain(|&round| round >= task.next_round);
+        (checked.deferred_rounds).retain(|&round, _| round >= task.next_round);
 
         let mut result = Ok(());
         for round in source.list_rounds().await? {
@@ -180,16 +193,18 @@ impl Quorum {
             if round.round < task.next_round || !has_seeds {
                 continue;
             }
+            let deferral = checked.deferred_rounds.get(&round.round).copied();
             let has_accumulator = round.round < task.next_round.advance_by(ACCUMULATOR_COUNT)
-                && !checked.deferred_rounds.contains(&round.round);
+                && deferral.is_none_or(|(refused_at, wait)| refused_at.elapsed() >= wait);
             let mut round_result = Err(Refusal::AccumulatorsFull.into());
             if has_accumulator {
                 round_result = self.feed_round(replica_index, &round, None, source).await;
             }
             if round_result == Err(Refusal::AccumulatorsFull.into()) {
-                checked
-                    .deferred_rounds
-                    .extend(has_accumulator.then_some(round.round));
+                if has_accumulator {
+                    let wait = deferral.map_or(MIN_DEFERRAL, |(_, wait)| 2 * wait);
+                    (checked.deferred_rounds).insert(round.round, (Instant::now(), wait));
+                }
                 let set = checked.sets.entry(round.round).or_default();
                 round_result = self.check_round(replica_index, &round, set, source).await;
             }

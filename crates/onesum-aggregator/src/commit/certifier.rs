@@ -14,7 +14,7 @@ use onesum_quorum::{BatchRejection, Certification, Quorum};
 use onesum_state::ledger::{LedgerView, RoundLog};
 use onesum_state::metered::CallMeter;
 use onesum_state::retry::FailureLog;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::pacing::Pacing;
 use super::queue::{CertifiedUploads, CommitQueue, QueuedUpload, UploadFailure};
@@ -36,9 +36,9 @@ pub(super) struct Certifier<'a> {
 impl Certifier<'_> {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        let (mut batches, mut started_at) = (FuturesUnordered::new(), None);
+        let (mut batches, mut partial_due_at) = (FuturesUnordered::new(), Instant::now());
         loop {
-            let mut next_batch = pin!(self.wait_for_batch(started_at));
+            let mut next_batch = pin!(self.wait_for_batch(&mut partial_due_at));
             let uploads = loop {
                 tokio::select! {
                     biased;
@@ -46,23 +46,33 @@ impl Certifier<'_> {
                     uploads = &mut next_batch => break uploads,
                 }
             };
-            started_at = Some(Instant::now());
             batches.push(self.certify_uploads(uploads));
         }
     }
 
     /// A partial batch starts once in the batching interval, and only if it would not queue behind
     /// another. So batches are full when the replicas are the bottleneck.
-    async fn wait_for_batch(&self, last_started_at: Option<Instant>) -> Vec<QueuedUpload> {
-        let (interval, now) = (self.pacing.compute_batching_interval(), Instant::now());
-        let mut deadline = last_started_at.map_or(now, |time| time + interval);
+    async fn wait_for_batch(&self, partial_due_at: &mut Instant) -> Vec<QueuedUpload> {
         self.queue.wait_for_validated(1).await;
+        let node_count = self.view.head().map_or(0, |head| head.nodes.len());
+        let latency = self.quorum.estimate_batch_latency();
+        let interval = self.pacing.compute_batching_interval(node_count, latency);
+        if *partial_due_at < Instant::now() {
+            // Beside other busy tasks, even the first upload after a pause waits for further ones.
+            *partial_due_at = Instant::now() + interval.min(self.pacing.compute_shared_interval());
+        }
         let full_count =
             (self.quorum.get_max_batch_size(self.task)).min(self.pacing.get_batch_limit());
-        while (timeout_at(deadline, self.queue.wait_for_validated(full_count)).await).is_err()
-            && self.quorum.count_waiting_batches() > 0
-        {
-            deadline = Instant::now() + interval;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.queue.wait_for_validated(full_count) => break,
+                () = self.queue.wait_for_batch_request() => break,
+                () = sleep_until(*partial_due_at) => *partial_due_at = Instant::now() + interval,
+            }
+            if self.quorum.count_waiting_batches() == 0 {
+                break;
+            }
         }
         self.queue.take_validated(full_count)
     }

@@ -26,18 +26,19 @@ const FULL_INTERVAL_SUM_SIZE: usize = 8 << 20;
 /// However small the sum is, the whole cluster commits once in this time, on average.
 const MIN_CLUSTER_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A batch costs each verifier as much as one more upload, so a longer wait would save little.
-const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer wait for a partial batch would save little, and admission would take it for an outage.
+const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(600);
 
-/// However many tasks are busy, a node starts one commit in this time, on average, and three partial batches.
+/// A partial batch starts this many times the usual latency of the replicas before its commit is due.
+const BATCH_LATENCY_FACTOR: u32 = 2;
+
+/// However many tasks are busy, a node starts one commit in this time, on average, and one partial batch.
 /// Most of the cost of either does not depend on its uploads. See `journal/task-isolation.md`.
 const MIN_NODE_INTERVAL: Duration = Duration::from_millis(12);
-const BATCHES_PER_NODE_INTERVAL: u32 = 3;
 
 pub(crate) struct Pacing {
     /// Counts the node's busy tasks.
     budget: Arc<StagingBudget>,
-    batching_interval: Duration,
     max_interval: Duration,
     /// The mean time between two commits of the cluster, unless `max_interval` requires a shorter one.
     cluster_interval: Duration,
@@ -56,8 +57,6 @@ impl Pacing {
         let size_ratio = sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64;
         let cluster_interval = max_interval.mul_f64(size_ratio).max(MIN_CLUSTER_INTERVAL);
         Self {
-            batching_interval: (cluster_interval.min(max_interval) / 4)
-                .clamp(Duration::from_millis(1), MAX_BATCHING_INTERVAL),
             budget,
             max_interval,
             cluster_interval,
@@ -86,9 +85,24 @@ impl Pacing {
             .min(self.max_interval)
     }
 
-    /// Returns the shortest time from the start of one batch's certification to that of a partial batch.
-    pub fn compute_batching_interval(&self) -> Duration {
-        (self.batching_interval).max(self.compute_shared_interval() / BATCHES_PER_NODE_INTERVAL)
+    /// Returns the time between two partial batches, if the replicas take `batch_latency` for one.
+    ///
+    /// Uploads wait for their commit anyway, so they spend most of that time filling a batch. The last
+    /// batch of an interval is then certified just before the commit of the interval's first upload.
+    pub fn compute_batching_interval(
+        &self,
+        node_count: usize,
+        batch_latency: Duration,
+    ) -> Duration {
+        let interval = self.compute_interval(node_count);
+        let fill_time =
+            (interval.saturating_sub(BATCH_LATENCY_FACTOR * batch_latency)).max(interval / 4);
+        fill_time.div_f64(
+            fill_time
+                .div_duration_f64(MAX_BATCHING_INTERVAL)
+                .ceil()
+                .max(1.0),
+        )
     }
 
     /// Returns the part of each wait that the node's other busy tasks cause. It is zero without any.
@@ -110,13 +124,13 @@ mod tests {
         let get_intervals_ms = || {
             [
                 pacing.compute_interval(3),
-                pacing.compute_batching_interval(),
+                pacing.compute_batching_interval(3, Duration::from_millis(10)),
             ]
             .map(|one| one.as_millis())
         };
-        assert_eq!(get_intervals_ms(), [150, 12]);
+        assert_eq!(get_intervals_ms(), [150, 130]);
         assert!(quotas.iter().all(|quota| quota.try_set_share(0.001)));
-        assert_eq!(get_intervals_ms(), [600, 200]);
+        assert_eq!(get_intervals_ms(), [600, 580]);
     }
 
     #[test]
@@ -136,6 +150,16 @@ mod tests {
         );
         assert_eq!(compute_interval_ms(1 << 20, 3), 375);
         assert_eq!(compute_interval_ms(16 << 20, 1), 1_000);
+    }
+
+    #[test]
+    fn whole_batching_intervals_end_before_the_commit() {
+        let budget = StagingBudget::with_memory(1);
+        let pacing = Pacing::new(Duration::from_millis(1_100), 16 << 20, 100, budget);
+        let compute_interval_ms = |latency_ms| {
+            (pacing.compute_batching_interval(3, Duration::from_millis(latency_ms))).as_millis()
+        };
+        assert_eq!([50, 300, 5_000].map(compute_interval_ms), [500, 500, 275]);
     }
 
     #[test]

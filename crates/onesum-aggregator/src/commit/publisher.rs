@@ -21,6 +21,9 @@ use crate::jitter::Jitter;
 /// The shortest time between two watermarks of a node, unless the commit interval is shorter.
 const MIN_WATERMARK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Beside other busy tasks, the watermarks become rarer together with the commits.
+const WATERMARKS_PER_SHARED_INTERVAL: u32 = 3;
+
 /// How long every other node leaves a batch to the leader.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(300);
 
@@ -56,7 +59,8 @@ impl CoveragePublisher {
             if let Ok(Err(error)) = timeout(PASS_TIMEOUT, pass).await {
                 self.failures.back_off("coverage", error).await?;
             }
-            let interval = MIN_WATERMARK_INTERVAL.max(self.pacing.compute_batching_interval());
+            let interval = MIN_WATERMARK_INTERVAL
+                .max(self.pacing.compute_shared_interval() / WATERMARKS_PER_SHARED_INTERVAL);
             sleep_until(started_at + interval.min(self.commit_interval)).await;
         }
     }

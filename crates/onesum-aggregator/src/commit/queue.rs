@@ -98,6 +98,8 @@ pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
     pub reply: Reply,
+    /// Dropped once the upload is in a batch.
+    batching_guard: Option<oneshot::Sender<()>>,
     /// Dropped once the upload no longer waits for its first answer from the replicas.
     certification_guard: Option<oneshot::Sender<()>>,
     /// When its last byte arrived.
@@ -152,6 +154,7 @@ impl Drop for Registration {
 pub(crate) struct CommitQueue {
     validated: Mutex<VecDeque<QueuedUpload>>,
     validated_pushed: Notify,
+    batch_requested: Notify,
     decisions: Mutex<VecDeque<Decision>>,
     decision_pushed: Notify,
     flush_requested: Notify,
@@ -174,6 +177,7 @@ impl CommitQueue {
             round,
             entry,
             reply: Reply(sender),
+            batching_guard: None,
             certification_guard: None,
             completed_at: Instant::now(),
             is_recertified: false,
@@ -184,17 +188,25 @@ impl CommitQueue {
         })
     }
 
-    /// Queues an upload for the replicas. The future resolves when it no longer waits for them.
+    /// Queues an upload for the replicas. The future resolves when it no longer waits for them, to the
+    /// part of that time in which its batch was filling.
     pub fn push_validated(
         &self,
         mut pending: PendingUpload,
         content: ValidatedUpload,
-    ) -> impl Future<Output = ()> + use<> {
-        let (guard, dropped) = oneshot::channel();
-        pending.certification_guard = Some(guard);
+    ) -> impl Future<Output = Duration> + use<> {
+        let ((batching_guard, batched), (guard, dropped)) =
+            (oneshot::channel(), oneshot::channel());
+        (pending.batching_guard, pending.certification_guard) = (Some(batching_guard), Some(guard));
+        let queued_at = Instant::now();
         (self.validated.lock()).push_back(QueuedUpload { pending, content });
         self.validated_pushed.notify_one();
-        async { drop(dropped.await) }
+        async move {
+            drop(batched.await);
+            let batching_time = queued_at.elapsed();
+            drop(dropped.await);
+            batching_time
+        }
     }
 
     pub fn push_refused(&self, mut pending: PendingUpload, reason: RefusalReason) {
@@ -217,10 +229,11 @@ impl CommitQueue {
         self.decision_pushed.notify_one();
     }
 
-    /// Returns `uploads` to the front of the queue for the replicas.
+    /// Returns `uploads` to the front of the queue for the replicas. They do not wait for the batching interval again.
     pub(super) fn requeue_uploads(&self, uploads: Vec<QueuedUpload>) {
         for upload in uploads.into_iter().rev() {
             self.validated.lock().push_front(upload);
+            self.batch_requested.notify_one();
             self.validated_pushed.notify_one();
         }
     }
@@ -248,7 +261,7 @@ impl CommitQueue {
         for decision in decisions.into_iter().rev() {
             self.decisions.lock().push_front(decision);
             self.decision_pushed.notify_one();
-            self.request_flush();
+            self.flush_requested.notify_one();
         }
     }
 
@@ -257,9 +270,14 @@ impl CommitQueue {
         (self.queue_times.lock().values().next()).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// Makes the committer start its next commit without waiting for the commit interval.
+    /// Starts the next batch and the next commit without waiting for their intervals.
     pub fn request_flush(&self) {
+        self.batch_requested.notify_one();
         self.flush_requested.notify_one();
+    }
+
+    pub(super) async fn wait_for_batch_request(&self) {
+        self.batch_requested.notified().await;
     }
 
     pub(super) async fn wait_for_flush_request(&self) {
@@ -301,6 +319,7 @@ impl CommitQueue {
         let count = (uploads.iter().take(max_count))
             .take_while(|upload| upload.pending.round == uploads[0].pending.round)
             .count();
+        (uploads.range_mut(..count)).for_each(|upload| upload.pending.batching_guard = None);
         uploads.drain(..count).collect()
     }
 

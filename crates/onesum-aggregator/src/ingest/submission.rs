@@ -307,8 +307,9 @@ impl Submissions {
         let guard = self.pending_verdicts.register_upload(&round, entry);
         let commit_interval = self.pacing.compute_interval(self.count_nodes());
         let window_guard = self.admission.track_verdict(commit_interval);
-        let min_duration =
-            self.quorum.estimate_round_trip() + self.pacing.compute_batching_interval();
+        let mut min_duration = self.quorum.estimate_round_trip();
+        let batching_interval = (self.pacing)
+            .compute_batching_interval(self.count_nodes(), self.quorum.estimate_batch_latency());
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
         let (losses, validation) = (Arc::clone(&self.losses), Arc::clone(&self.validation));
         let admission = Arc::clone(&self.admission);
@@ -317,7 +318,10 @@ impl Submissions {
             let checked = validation.validate_upload(&round, entry, body).await;
             let checked_at = Instant::now();
             match checked {
-                Ok(Ok(upload)) => queue.push_validated(pending, upload).await,
+                Ok(Ok(upload)) => {
+                    let batching_time = queue.push_validated(pending, upload).await;
+                    min_duration += batching_time.min(batching_interval);
+                }
                 Ok(Err(reason)) => queue.push_refused(pending, reason),
                 Err(failure) => pending.reply.fail(failure),
             }

@@ -13,12 +13,9 @@ use crate::device_set::DeviceTable;
 use crate::message::Refusal;
 use crate::workers::lock_mutex;
 
-/// The memory of all accumulators. See `journal/tasks-in-the-log.md`.
-const MAX_TOTAL_BYTES: usize = 9_000_000;
-
-/// The memory of exactly two, so that a deployment with one task rarely waits. Any single one is
-/// allowed, and takes at most 9.1 MB. See `journal/enclave-memory.md`.
-const MAX_PAIR_BYTES: usize = 12_000_000;
+/// The memory of all accumulators, if the largest counts twice: larger accumulators come with larger
+/// jobs. Any single one is allowed, and takes at most 9.1 MB. See `journal/enclave-memory.md`.
+const MAX_WEIGHTED_BYTES: usize = 18_000_000;
 
 /// A closed round whose accumulator stays unused while one task is refused this often has stalled.
 const MAX_REFUSAL_COUNT: u8 = 16;
@@ -83,6 +80,10 @@ impl AccumulatorCache {
         self.0.get(&round_id).map(|entry| &entry.accumulator)
     }
 
+    pub fn sum_bytes(&self) -> usize {
+        self.0.values().map(|entry| entry.memory_bytes).sum()
+    }
+
     /// Lets the round's accumulator grow to `memory_bytes`, and returns a handle to it.
     pub fn reserve_memory(
         &mut self,
@@ -136,22 +137,19 @@ impl AccumulatorCache {
             true => (0, Some(**held_id)),
             false => (entry.memory_bytes, None),
         });
-        let mut other_bytes: usize = others().map(|(_, entry)| entry.memory_bytes).sum();
-        let (other_count, mut evicted_ids) = (others().count(), Vec::new());
-        while other_bytes + memory_bytes > get_max_bytes(1 + other_count - evicted_ids.len()) {
-            let (held_id, entry) = candidates.pop()?;
-            other_bytes -= entry.memory_bytes;
-            evicted_ids.push(*held_id);
+        let fits_without = |evicted_ids: &[RoundId]| {
+            let kept = others().filter(|(held_id, _)| !evicted_ids.contains(held_id));
+            let sizes = kept.map(|(_, entry)| entry.memory_bytes);
+            sizes.clone().max().is_none_or(|max_bytes| {
+                sizes.sum::<usize>() + memory_bytes + max_bytes.max(memory_bytes)
+                    <= MAX_WEIGHTED_BYTES
+            })
+        };
+        let mut evicted_ids = Vec::new();
+        while !fits_without(&evicted_ids) {
+            evicted_ids.push(*candidates.pop()?.0);
         }
         Some(evicted_ids)
-    }
-}
-
-fn get_max_bytes(accumulator_count: usize) -> usize {
-    match accumulator_count {
-        1 => usize::MAX,
-        2 => MAX_PAIR_BYTES,
-        _ => MAX_TOTAL_BYTES,
     }
 }
 
@@ -162,7 +160,7 @@ mod tests {
     use super::*;
 
     /// Three of these fit.
-    const THIRD_BYTES: usize = MAX_TOTAL_BYTES / 3;
+    const THIRD_BYTES: usize = MAX_WEIGHTED_BYTES / 4;
 
     fn reserve_third(cache: &mut AccumulatorCache, task_byte: u8, is_closed: bool) -> bool {
         (cache.reserve_memory(to_round_id(task_byte), THIRD_BYTES, is_closed)).is_ok()
@@ -212,21 +210,25 @@ mod tests {
     }
 
     #[test]
-    fn two_rounds_may_exceed_the_total() {
-        let mut cache = AccumulatorCache::default();
-        let mut reserve_half =
-            |task_byte| cache.reserve_memory(to_round_id(task_byte), MAX_PAIR_BYTES / 2, false);
-        assert_eq!(
-            [1, 2, 3].map(|task_byte| reserve_half(task_byte).is_ok()),
-            [true, true, false]
-        );
+    fn smaller_accumulators_get_more_memory_in_all() {
+        for (memory_bytes, expected_count) in [(6_000_000, 2), (300_000, 59)] {
+            let mut cache = AccumulatorCache::default();
+            let reserve_memory = |&task_byte: &u8| {
+                (cache.reserve_memory(to_round_id(task_byte), memory_bytes, false)).is_ok()
+            };
+            assert_eq!((0..64).filter(reserve_memory).count(), expected_count);
+        }
     }
 
     #[test]
     fn second_large_round_gets_memory_only_by_evicting_the_first() {
         let mut cache = AccumulatorCache::default();
         let mut reserve_large = |task_byte, is_closed| {
-            cache.reserve_memory(to_round_id(task_byte), MAX_PAIR_BYTES / 2 + 1, is_closed)
+            cache.reserve_memory(
+                to_round_id(task_byte),
+                MAX_WEIGHTED_BYTES / 3 + 1,
+                is_closed,
+            )
         };
         let first = reserve_large(1, false).unwrap();
         assert_eq!(

@@ -9,11 +9,14 @@ use onesum_protocol::{
 };
 
 use super::{Answer, Replica, SeedHolder};
+use crate::memory_budget::JobMemory;
 use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
 use crate::state::TaskRecord;
 
-/// Checking one upload takes about as much memory as this many proofs.
-const WORKING_PROOF_COUNT: usize = 36;
+/// Beside its request, a batch takes as much memory as this many polynomials modulo one prime, and this many
+/// proofs without and with their verification. See `journal/replica-throughput.md`.
+const WORKING_POLYNOMIAL_COUNT: usize = 24;
+const WORKING_PROOF_COUNTS: [usize; 2] = [2, 15];
 
 impl Replica {
     /// Like [`Self::require_round`], but refuses an index that the round's seeds do not exclude.
@@ -42,6 +45,7 @@ impl Replica {
             round_key: record.ratchet.derive_round_key(&round),
             round: round.with_model(model_digest),
             replica_index: self.config.replica_index,
+            cache: Arc::clone(&self.upload_cache),
         })
     }
 
@@ -52,15 +56,18 @@ impl Replica {
         verifies_proofs: bool,
     ) -> Result<Answer, Refusal> {
         Refusal::check_count("uploads", uploads.len(), MAX_BATCH_SIZE)?;
-        let proof_size = holder.round.to_parameters().proof_size();
-        let memory_bytes = (uploads.len() + WORKING_PROOF_COUNT) * proof_size;
+        let parameters = holder.round.to_parameters();
+        let polynomial_bytes = parameters.layout().degree().coefficient_count() * size_of::<u32>();
+        let proof_count = WORKING_PROOF_COUNTS[usize::from(verifies_proofs)];
+        let memory = JobMemory {
+            own_bytes: WORKING_POLYNOMIAL_COUNT * polynomial_bytes
+                + proof_count * parameters.proof_size(),
+            checked_round: Some(parameters),
+        };
         let link_digest = self.require_member()?.0.link_digest;
-        let (voting_key, cache) = (
-            self.config.voting_key.clone(),
-            Arc::clone(&self.seed_checker),
-        );
-        Ok(Answer::from_job(memory_bytes, move || {
-            let reply = cache.use_checker(holder.round.to_parameters(), |seed_checker| {
+        let (voting_key, workers) = (self.config.voting_key.clone(), self.workers.clone());
+        Ok(Answer::from_job(memory, move || {
+            let reply = workers.use_checker(parameters, |seed_checker| {
                 let signer = BatchSigner {
                     round: &holder.round,
                     link_digest,
@@ -68,6 +75,7 @@ impl Replica {
                     round_key: &holder.round_key,
                     voting_key: &voting_key,
                     seed_checker,
+                    cache: &holder.cache,
                 };
                 signer.sign_batch(uploads, verifies_proofs)
             });
@@ -90,7 +98,7 @@ impl Replica {
         if recipient_index == holder.replica_index {
             return Err(Refusal::UntrustedRecipient("it has this index".into()));
         }
-        Ok(Answer::from_job(0, move || {
+        Ok(Answer::from_job(JobMemory::default(), move || {
             let forward_member = |member| {
                 let seeds = holder.open_seeds(member)?;
                 (seeds.forward_seeds(recipient_index.into(), &public_key)).ok()
@@ -105,7 +113,7 @@ impl Replica {
 impl SeedHolder {
     pub(super) fn check_seeds(self, members: Vec<MemberView>) -> Result<Answer, Refusal> {
         Refusal::check_count("members", members.len(), MAX_APPEND_COUNT)?;
-        Ok(Answer::from_job(0, move || {
+        Ok(Answer::from_job(JobMemory::default(), move || {
             let unusable = (members.iter().zip(0..))
                 .filter_map(|(member, index)| self.open_seeds(member).is_none().then_some(index));
             Ok(Reply::UnusableSeeds(unusable.collect()))

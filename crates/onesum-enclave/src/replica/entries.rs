@@ -15,6 +15,7 @@ use super::accumulators::{Accumulator, AccumulatorState, SharedAccumulator};
 use super::{Answer, Replica, SeedHolder};
 use crate::Workers;
 use crate::device_set::DeviceTable;
+use crate::memory_budget::JobMemory;
 use crate::message::{MAX_APPEND_BATCH_COUNT, MAX_APPEND_COUNT, Refusal, Reply};
 
 /// The round being finalized, and the one that is open meanwhile.
@@ -23,7 +24,7 @@ const ACCUMULATED_ROUND_COUNT: u64 = 2;
 /// The threads of one request. Two threads' sums take as much memory as one thread's batch of proofs.
 const MAX_THREAD_COUNT: usize = 2;
 
-/// The fewest members for which a request uses a second thread.
+/// A request uses a second thread only if each has this many members.
 const MIN_MEMBERS_PER_THREAD: usize = 32;
 
 /// The memory of one summed row: a point of four field elements.
@@ -101,9 +102,12 @@ impl Replica {
         )?;
         // Each thread expands one seed beside its sums. Then a growing table is copied, beside the total.
         let seed_bytes = seed_sums_bytes / usize::from(holder.round.seed_count() - 1);
-        let job_bytes =
-            (MAX_THREAD_COUNT * (sums_bytes + seed_bytes)).max(sums_bytes + table_bytes);
-        Ok(Answer::from_job(job_bytes, move || {
+        let thread_count = count_threads(&batches);
+        let memory = JobMemory {
+            own_bytes: (thread_count * (sums_bytes + seed_bytes)).max(sums_bytes + table_bytes),
+            checked_round: None,
+        };
+        Ok(Answer::from_job(memory, move || {
             accumulator.append_batches(holder, prefix, batches, (&workers, hash_key))
         }))
     }
@@ -164,13 +168,13 @@ fn sum_batches(
     batches: Vec<BatchView>,
     workers: &Workers,
 ) -> Result<Option<BatchSums>, Refusal> {
-    let members_per_thread =
-        (count_members(&batches).div_ceil(MAX_THREAD_COUNT)).max(MIN_MEMBERS_PER_THREAD);
+    let thread_count = count_threads(&batches);
+    let members_per_thread = count_members(&batches).div_ceil(thread_count).max(1);
     let (mut groups, mut member_offset) = (Vec::<Vec<_>>::new(), 0);
     for (batch_index, batch) in batches.into_iter().enumerate() {
         let member_count = batch.members.len();
         // A last batch without members starts at the offset after the last group.
-        let group_index = (member_offset / members_per_thread).min(MAX_THREAD_COUNT - 1);
+        let group_index = (member_offset / members_per_thread).min(thread_count - 1);
         groups.resize_with(group_index + 1, Vec::new);
         groups[group_index].push((batch_index, member_offset, batch));
         member_offset += member_count;
@@ -196,7 +200,7 @@ fn sum_group(holder: &SeedHolder, group: Vec<IndexedBatch>) -> Result<BatchSums,
         .map_err(|error| refuse_batch(0, error))?;
     let mut missing_indexes = Vec::new();
     for (batch_index, member_offset, batch) in group {
-        match sums.add_batch(&batch, &holder.round_key) {
+        match sums.add_batch(&batch, &holder.round_key, &holder.cache) {
             Ok(()) => {}
             Err(BatchError::NeedsSeeds(indexes)) => {
                 let to_request_index = |index| (member_offset + usize::from(index)) as u32;
@@ -210,6 +214,10 @@ fn sum_group(holder: &SeedHolder, group: Vec<IndexedBatch>) -> Result<BatchSums,
 
 fn require_seeds(missing_indexes: Vec<u32>) -> Result<(), Refusal> {
     (missing_indexes.is_empty().then_some(())).ok_or(Refusal::NeedSeeds(missing_indexes))
+}
+
+fn count_threads(batches: &[BatchView]) -> usize {
+    (count_members(batches) / MIN_MEMBERS_PER_THREAD).clamp(1, MAX_THREAD_COUNT)
 }
 
 fn count_members(batches: &[BatchView]) -> usize {

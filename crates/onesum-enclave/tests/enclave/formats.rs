@@ -170,6 +170,7 @@ fn decoders_accept_only_canonical_encodings() {
     ]);
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,
+        EnclaveFrame::JobStarted(7),
         EnclaveFrame::Ready(sandbox_report, StartReport::Discarded("corrupt".into())),
         EnclaveFrame::StoreState(SealedUpdate {
             sealed_state: vec![1; 9],
@@ -385,7 +386,7 @@ fn no_format_changes_without_its_version() {
             "enclave call 9: ae982a42",
             "enclave reply 9: ec2cdefa",
             "host frame 5: dded6f58",
-            "enclave frame 3: de2b4047"
+            "enclave frame 4: bbc76fcb"
         ]
     );
 }

@@ -6,7 +6,6 @@ use std::os::unix::net::UnixDatagram;
 use std::sync::{Arc, Barrier};
 use std::{fs, io, net, panic, process, thread};
 
-use onesum_enclave::WORKER_COUNT;
 use onesum_protocol::ENCLAVE_MEMORY_CAP_BYTES;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -22,12 +21,12 @@ fn main() {
         eprintln!("{info}");
         process::exit(101)
     }));
-    let barrier = Arc::new(Barrier::new(WORKER_COUNT + 1));
+    let barrier = Arc::new(Barrier::new(workers.thread_count() + 1));
     let check_thread = move || {
         barrier.wait();
         check_restrictions(memory_limit);
     };
-    workers.run_jobs(vec![check_thread; WORKER_COUNT + 1]);
+    workers.run_jobs(vec![check_thread; workers.thread_count() + 1]);
 
     let blocks: Vec<_> = (0..ENCLAVE_MEMORY_CAP_BYTES as usize / BLOCK_BYTES)
         .map(|_| black_box(vec![1_u8; BLOCK_BYTES]))

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use onesum_crypto::testing::{build_seed_header, start_attempt};
 use onesum_crypto::{CommitmentTable, CommittedUpdate, RowSums};
-use onesum_enclave::WORKER_COUNT;
+use onesum_enclave::MAX_WORKER_COUNT;
 use onesum_enclave::message::{
     CALL_PATH, MAX_APPEND_COUNT, Refusal, Reply, Request, count_max_batches, count_max_uploads,
 };
 use onesum_protocol::testing::{Fixture, derive_seed, write_upload};
 use onesum_protocol::{
-    CertifiedBatch, Digest, Entry, MAX_BATCH_SIZE, MIN_MEMBER_COUNT, Member, MemberSet, Round,
-    RoundNumber, UploadPrefix, UploadView,
+    CertifiedBatch, Device, Digest, Entry, MAX_BATCH_SIZE, MIN_MEMBER_COUNT, Member, MemberSet,
+    Round, RoundNumber, SigningKey, UploadPrefix, UploadView,
 };
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::MemoryBatches;
@@ -35,6 +35,7 @@ pub struct Load {
     url: Url,
     client: Client,
     quorum: Quorum,
+    enrolment_key: SigningKey,
     /// The members of the first round.
     source: Arc<MemoryBatches>,
     /// The released round, and the one after it.
@@ -96,6 +97,7 @@ impl Load {
             url: cluster.list_urls()[0].join(CALL_PATH).unwrap(),
             source,
             quorum,
+            enrolment_key: fixture.enrolment_key.clone(),
             client: build_client(Some(&cluster.client_tls)).unwrap(),
             uploads: (0..upload_count)
                 .into_par_iter()
@@ -126,10 +128,9 @@ impl Load {
 
     /// Sends every kind of large request at once, `repeat_count` times from each of several callers.
     pub async fn run_everything(&self, repeat_count: usize) {
-        let batch_call = self.encode_batch(self.uploads.len(), true);
         let verify = async |_| {
             for _ in 0..repeat_count {
-                self.sign_batch(&batch_call).await;
+                self.sign_batch(self.uploads.len(), true).await;
             }
         };
         let feed = async |batches: &Vec<CertifiedBatch>| {
@@ -144,24 +145,42 @@ impl Load {
                 tokio::time::sleep(std::time::Duration::from_millis(10)).await;
             }
         };
-        let verifiers = join_all((0..2 * WORKER_COUNT).map(verify));
+        let verifiers = join_all((0..2 * MAX_WORKER_COUNT).map(verify));
         tokio::join!(verifiers, join_all(self.batches.iter().map(feed)), release);
     }
 
+    /// Each call has new entries, so that the replica's cache saves it no work.
     pub fn encode_batch(&self, upload_count: usize, verifies_proofs: bool) -> Bytes {
         let round = &self.rounds[1];
+        let renew_entry = |mut upload: UploadView| {
+            let entry = upload.member.entry;
+            let device = Device::enroll_as(
+                &self.enrolment_key,
+                entry.device_id(),
+                SigningKey::generate(),
+            );
+            upload.member.entry =
+                Entry::sign(round, &device, entry.header_digest, entry.proof_digest);
+            upload
+        };
         let request = Request::SignBatch {
             task_id: round.task().id(),
             round: round.number(),
             model_digest: round.model_digest(),
             verifies_proofs,
-            uploads: self.uploads[..upload_count].to_vec(),
+            uploads: self.uploads[..upload_count]
+                .iter()
+                .cloned()
+                .map(renew_entry)
+                .collect(),
         };
         encode_request(round, request)
     }
 
-    pub async fn sign_batch(&self, call: &Bytes) {
-        let reply = self.send_call(call).await;
+    pub async fn sign_batch(&self, upload_count: usize, verifies_proofs: bool) {
+        let reply = self
+            .send_call(&self.encode_batch(upload_count, verifies_proofs))
+            .await;
         assert!(
             matches!(&reply, Reply::Batch(reply) if reply.rejections.is_empty()),
             "{reply:?}"

@@ -44,6 +44,7 @@ impl Fixture {
             voting_key: &self.voting_keys[usize::from(replica_index)],
             seed_checker: &SeedChecker::new(&round.to_parameters())
                 .expect("randomness is available"),
+            cache: &crate::UploadCache::default(),
         };
         (signer.sign_batch(uploads.to_vec(), verifies_proofs))
             .expect("the test's batch has a valid size")

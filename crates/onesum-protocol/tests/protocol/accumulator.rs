@@ -221,11 +221,12 @@ fn an_upload_that_precedes_a_join_enters_the_new_member_s_sum() {
     let (mut view, new_key) = (batch.to_view(3), RoundSecretKey::derive(&[7; 32]));
     let mut sums = BatchSums::new(round, 3).unwrap();
     assert_eq!(
-        sums.add_batch(&view, &new_key),
+        sums.add_batch(&view, &new_key, &Default::default()),
         Err(BatchError::NeedsSeeds(vec![0]))
     );
     view.members[0].envelope = FULL.forward_seeds(&batch, &new_key);
-    sums.add_batch(&view, &new_key).unwrap();
+    sums.add_batch(&view, &new_key, &Default::default())
+        .unwrap();
     accumulator.add_sums(&sums).unwrap();
 
     let (cheap_batches, mut masked_sum) = fixture.certify_cheap_batches(round, 0..999);

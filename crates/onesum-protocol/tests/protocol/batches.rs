@@ -325,6 +325,7 @@ fn a_new_index_takes_no_part_in_a_round_of_four_seeds() {
         round_key: &round_key,
         voting_key: &grown.voting_keys[4],
         seed_checker: &SeedChecker::new(&round.to_parameters()).unwrap(),
+        cache: &Default::default(),
     };
     assert_eq!(
         signer.sign_batch(list_views(&round, &submissions, 0), false),

@@ -25,5 +25,6 @@ mod selection;
 mod stored;
 mod task_vectors;
 mod trust;
+mod upload_cache;
 mod uploads;
 mod vectors;

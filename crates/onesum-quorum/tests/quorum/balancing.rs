@@ -227,6 +227,21 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_remainder_of_a_batch_goes_to_its_earlier_signers() {
+    let (enclave, quorum, round) = start_round().await;
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..4);
+    let list_signers = async |uploads| {
+        let batch = quorum.certify_batch(&round, uploads).await.unwrap().batch;
+        let certificate = batch.unwrap().certified.certificate;
+        [certificate.verifier_votes, certificate.checker_votes]
+            .map(|votes| Vec::from_iter(votes.iter().map(|vote| vote.signer_index)))
+    };
+    let signers = list_signers(&uploads[..3]).await;
+    assert_eq!(list_signers(&uploads[1..3]).await, signers);
+    assert_ne!(list_signers(&uploads[3..]).await, signers);
+}
+
 /// Sends 100 batches to replicas that together certify 15 a second, and 4 s later one more.
 /// Returns how long that one and the whole backlog take.
 async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Duration) {

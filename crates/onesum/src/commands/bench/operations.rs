@@ -7,7 +7,7 @@ use onesum_crypto::{MaskedSum, ReplicaSum, SeedChecker};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     BatchSigner, CertifiedBatch, Digest, Document, MemberList, Release, Round, RoundNumber,
-    Submission, UploadPrefix, VerifiedOutcome, open_sum, prepare_submission,
+    Submission, UploadCache, UploadPrefix, VerifiedOutcome, open_sum, prepare_submission,
 };
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -198,12 +198,16 @@ impl Workload {
             round_key: &fixture.derive_round_key(round.number(), 0),
             voting_key: &fixture.voting_keys[0],
             seed_checker: &SeedChecker::new(&round.to_parameters())?,
+            cache: &UploadCache::default(),
         };
         let views =
             (self.submissions.iter()).map(|one| fixture.parse_prefix(round, one).to_view(0));
         let views = Vec::from_iter(views);
         let timing = time_operation(name, || {
-            let reply = signer.sign_batch(views.clone(), verifies_proofs)?;
+            // A cache of an earlier iteration would skip the checks.
+            let cache = &UploadCache::default();
+            let reply =
+                BatchSigner { cache, ..signer }.sign_batch(views.clone(), verifies_proofs)?;
             ensure!(reply.rejections.is_empty(), "a valid upload was rejected");
             Ok(())
         })?;
