@@ -229,6 +229,18 @@ def test_other_threads_can_run_the_devices_of_a_simulation(tmp_path: Path) -> No
         simulation.submit(first_device, wrong_update, round_number=1)
 
 
+def test_a_simulated_device_can_fetch_its_round_s_schema(tmp_path: Path) -> None:
+    def run_device(client: onesum.Client, device: onesum.Device) -> None:
+        check_in = client.check_in(device)
+        schema, model = client.fetch_schema(check_in.round_number), client.fetch_model(check_in)
+        options = {"weight": 1, "device": device, "model": model, "metrics": {"loss": 2}}
+        client.submit(device, schema.encode({"weight": TARGET}, **options))
+
+    simulation = onesum.Simulation(SCHEMA, device_count=2, run_device=run_device)
+    trainer = onesum.Trainer(simulation, SCHEMA, state_directory=tmp_path, initial_model=MODEL)
+    np.testing.assert_allclose(trainer.run(1).load_tensors()["weight"], TARGET, atol=1e-4)
+
+
 def test_a_simulated_round_without_members_is_aborted(tmp_path: Path) -> None:
     simulation = onesum.Simulation(SCHEMA, run_device=lambda *_: None)
     trainer = onesum.Trainer(simulation, SCHEMA, state_directory=tmp_path, initial_model=MODEL)

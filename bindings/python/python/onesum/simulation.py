@@ -73,6 +73,10 @@ class Simulation:
             digests = {number: model.digest for number, model in self._models.items()}
             return SimulatedSchedule(self._round_number, digests)
 
+    def fetch_schema(self, round_number: int | None = None) -> Schema:
+        """Returns the simulation's schema, which every round has."""
+        return self._schema
+
     def publish_model(self, round_number: int, model: ModelFile, **_options: object) -> None:
         with self._condition:
             self._check_not_closed(round_number)
