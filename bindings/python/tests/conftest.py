@@ -1,6 +1,8 @@
 """Clusters that the tests share. A test that needs a published round uses `published_round`."""
 
+import ast
 import os
+import threading
 from collections.abc import Iterator
 
 import numpy as np
@@ -12,6 +14,21 @@ import onesum
 # Flower reads these when it is imported.
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"
 os.environ["FLWR_DISABLE_UPDATE_CHECK"] = "1"
+
+
+@pytest.fixture(autouse=True)
+def serialize_ast_parsing(monkeypatch: pytest.MonkeyPatch) -> None:
+    """CPython 3.11.7 raises SystemError if two threads are in `ast.parse` at once.
+
+    Flower's simulated nodes are threads here, and both `np.load` and each traceback call it.
+    """
+    lock, parse = threading.RLock(), ast.parse
+
+    def parse_alone(*arguments, **options):
+        with lock:
+            return parse(*arguments, **options)
+
+    monkeypatch.setattr(ast, "parse", parse_alone)
 
 
 @pytest.fixture(scope="session")
