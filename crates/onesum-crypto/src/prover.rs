@@ -22,6 +22,7 @@ use crate::keystream::Keystream;
 use crate::link::{
     GAMMA_COUNT, INTEGER_BIAS, add_packed_integers, compute_syndrome_shares, project_masks,
 };
+use crate::packing::Segment;
 use crate::projection::{PROJECTION_LENGTH, Projection, write_projections};
 use crate::proof::Proof;
 use crate::range::{sample_range_pads, write_range_values};
@@ -190,21 +191,10 @@ fn compute_words(
     check_matrix: Option<&CheckMatrix>,
 ) -> Buffer<i64> {
     let layout = &message.round.layout;
-    let (words, mut projections) = (
-        WordLayout::new(layout),
-        Buffer::<Projection>::new(layout.projected_run_count()),
-    );
-    write_projections(
-        message.executor,
-        layout.stripe_count(),
-        matrices.open_projection_matrix(),
-        &|run_index, stripe_index, segment| message.read_segment(run_index, stripe_index, segment),
-        &mut projections,
-    );
+    let (words, projections) = (WordLayout::new(layout), project_runs(message, matrices));
     let mut entries = Buffer::new(words.word_row_count() * layout.row_length);
     for (run_index, projection) in projections.iter().enumerate() {
-        let entries = &mut entries[words.locate_run(run_index)..];
-        entries[..PROJECTION_LENGTH].copy_from_slice(projection);
+        entries[words.locate_run(run_index)..][..PROJECTION_LENGTH].copy_from_slice(projection);
     }
     if let Some(matrix) = check_matrix {
         let mut check_words = Buffer::new(message.runs.len());
@@ -216,6 +206,47 @@ fn compute_words(
         }
     }
     entries
+}
+
+/// Returns `Pi * x` for each run.
+///
+/// If the values have at most 16 bits, a projection fits 32. Two runs then share each 64-bit lane.
+fn project_runs(message: &BodyGenerator, matrices: &Matrices) -> Buffer<Projection> {
+    let layout = &message.round.layout;
+    let (run_count, is_paired) = (layout.projected_run_count(), layout.shape.value_bits <= 16);
+    let lane_count = if is_paired {
+        run_count.div_ceil(2)
+    } else {
+        run_count
+    };
+    let read_segment = |run_index, stripe_index, segment: &mut Segment| {
+        message.read_segment(run_index, stripe_index, segment);
+        if lane_count + run_index < run_count {
+            let mut second = [0; _];
+            message.read_segment(lane_count + run_index, stripe_index, &mut second);
+            for (value, second) in segment.iter_mut().zip(second) {
+                *value = value.wrapping_add(second << 32);
+            }
+        }
+    };
+    let mut projections = Buffer::<Projection>::new(run_count);
+    let (firsts, seconds) = projections.split_at_mut(lane_count);
+    write_projections(
+        message.executor,
+        layout.stripe_count(),
+        matrices.open_projection_matrix(),
+        &read_segment,
+        firsts,
+    );
+    for (first, second) in firsts
+        .as_flattened_mut()
+        .iter_mut()
+        .zip(seconds.as_flattened_mut())
+    {
+        let low = i64::from(*first as i32);
+        (*first, *second) = (low, first.wrapping_sub(low) >> 32);
+    }
+    projections
 }
 
 /// Fills each group up to its threshold, and returns whether none exceeds it.

@@ -18,8 +18,8 @@ const PASS_COUNT: usize = 3;
 /// A chunk fits the second-level cache, and is 8 times longer than the most chunks that there can be.
 const MAX_CHUNK_LENGTH: usize = 16_384;
 
-/// Columns that a transposition moves together: one cache line.
-const BAND_LENGTH: usize = 8;
+/// Columns that a transposition moves together: four cache lines.
+const BAND_LENGTH: usize = 32;
 
 /// Three times: random signs and a normalized Hadamard transform of each chunk, and then a transposition.
 pub struct Rotation {
@@ -141,8 +141,32 @@ fn transform_hadamard(values: &mut [f64]) {
         run_level(group, 2);
         run_level(group, 4);
     }
-    for level in short_level_count..values.len().ilog2() {
-        run_level(values, 1 << level);
+    let mut stride = 1 << short_level_count;
+    while 4 * stride <= values.len() {
+        run_two_levels(values, stride);
+        stride *= 4;
+    }
+    if stride < values.len() {
+        run_level(values, stride);
+    }
+}
+
+/// Runs the levels of `stride` and of twice that in one pass.
+#[inline(always)]
+fn run_two_levels(values: &mut [f64], stride: usize) {
+    for group in values.chunks_exact_mut(4 * stride) {
+        let (lows, highs) = group.split_at_mut(2 * stride);
+        let ((first, second), (third, fourth)) =
+            (lows.split_at_mut(stride), highs.split_at_mut(stride));
+        for ((a, b), (c, d)) in (first.iter_mut().zip(second)).zip(third.iter_mut().zip(fourth)) {
+            let (low_sum, low_difference, high_sum, high_difference) =
+                (*a + *b, *a - *b, *c + *d, *c - *d);
+            (*a, *c) = (low_sum + high_sum, low_sum - high_sum);
+            (*b, *d) = (
+                low_difference + high_difference,
+                low_difference - high_difference,
+            );
+        }
     }
 }
 

@@ -49,11 +49,16 @@ impl CheckMatrix {
 
     /// Returns `C * run`, in constant time.
     pub fn project_run(&self, run: &[i32]) -> CheckWords {
+        /// The products in a lane's sum stay below `2^11 * 20 * 2^15 < 2^31`.
+        const STRIPES_PER_SUM: usize = 8;
+
         let mut words = [0; CHECK_WORD_COUNT];
-        for (stripe, values) in self.0.iter().zip(run.chunks(TILE_LENGTH)) {
-            let mut padded = [0; TILE_LENGTH];
-            padded[..values.len()].copy_from_slice(values);
-            dispatch!(|_simd| project_stripe(stripe, &padded, &mut words));
+        for (stripes, values) in self
+            .0
+            .chunks(STRIPES_PER_SUM)
+            .zip(run.chunks(STRIPES_PER_SUM * TILE_LENGTH))
+        {
+            dispatch!(|simd| project_stripes(simd, stripes, values, &mut words));
         }
         words
     }
@@ -130,24 +135,48 @@ fn divide_rounded<S: Simd>(dividend: f32, divisor: u32) -> (i8, f32) {
     (biased.to_bits() as i8, remainder)
 }
 
-/// Splits each value into `2^16 * high + low + 2^15`, so that the products have 16-bit operands.
+/// Adds the product of `stripes` and `values` to `words`. It splits each value into `2^16 * high + low
+/// + 2^15`, so that the products have 16-bit operands.
 #[inline(always)]
-fn project_stripe(
-    stripe: &[[i8; TILE_LENGTH]; CHECK_WORD_COUNT],
-    values: &[i32; TILE_LENGTH],
+fn project_stripes<S: Simd>(
+    simd: S,
+    stripes: &[[[i8; TILE_LENGTH]; CHECK_WORD_COUNT]],
+    values: &[i32],
     words: &mut CheckWords,
 ) {
-    let (mut lows, mut highs) = ([0_i16; TILE_LENGTH], [0_i16; TILE_LENGTH]);
-    for (index, value) in values.iter().enumerate() {
-        (lows[index], highs[index]) = (*value as i16 ^ i16::MIN, (value >> 16) as i16);
-    }
-    for (word, digits) in words.iter_mut().zip(stripe) {
-        let (mut low_sum, mut high_sum, mut digit_sum) = (0, 0, 0_i16);
-        for index in 0..TILE_LENGTH {
-            low_sum += i32::from(digits[index]) * i32::from(lows[index]);
-            high_sum += i32::from(digits[index]) * i32::from(highs[index]);
-            digit_sum += i16::from(digits[index]);
+    const HALF_LENGTH: usize = TILE_LENGTH / 2;
+
+    let mut sums = [[simd.splat(0); 3]; CHECK_WORD_COUNT];
+    for (stripe, values) in stripes.iter().zip(values.chunks(TILE_LENGTH)) {
+        let mut padded = [0_u32; TILE_LENGTH];
+        padded[..values.len()].copy_from_slice(bytemuck::cast_slice(values));
+        // A lane pairs a column of the stripe's first half with one of its second.
+        let (mut lows, mut highs) = ([0; HALF_LENGTH], [0; HALF_LENGTH]);
+        for index in 0..HALF_LENGTH {
+            let (first, second) = (padded[index], padded[HALF_LENGTH + index]);
+            lows[index] = (first & 0xffff | second << 16) ^ 0x8000_8000;
+            highs[index] = first >> 16 | second & 0xffff_0000;
         }
-        *word += i64::from(low_sum) + (i64::from(high_sum) << 16) + (i64::from(digit_sum) << 15);
+        for (sums, digits) in sums.iter_mut().zip(stripe) {
+            for start in (0..HALF_LENGTH).step_by(S::LANES) {
+                let pairs = simd.load_byte_pairs(&digits[start..], &digits[HALF_LENGTH + start..]);
+                let factors = [
+                    simd.load(&lows[start..]),
+                    simd.load(&highs[start..]),
+                    simd.splat(0x1_0001),
+                ];
+                for (sum, factor) in sums.iter_mut().zip(factors) {
+                    *sum = simd.add(*sum, simd.multiply_halves(pairs, factor));
+                }
+            }
+        }
+    }
+    for (word, sums) in words.iter_mut().zip(&sums) {
+        for (lanes, shift) in bytemuck::cast_slice::<_, i32>(sums)
+            .chunks(S::LANES)
+            .zip([0, 16, 15])
+        {
+            *word += lanes.iter().copied().map(i64::from).sum::<i64>() << shift;
+        }
     }
 }

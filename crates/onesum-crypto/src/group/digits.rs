@@ -1,8 +1,9 @@
 //! The signed digits of scalars and of integers.
 
 use super::point::{IDENTITY, Point};
-use super::scalars::{SCALAR_BITS, Words, subtract_words};
+use super::scalars::{SCALAR_BITS, Words, add_wrapping, subtract_words};
 use crate::buffer::Buffer;
+use crate::simd::dispatch;
 
 /// Like [`split_scalars`] in variable time, but the digits need to cover only [`SCALAR_BITS`].
 ///
@@ -12,47 +13,55 @@ pub(super) fn split_public_scalars(
     scalars: &[Words],
     digit_bits: u32,
     digit_count: usize,
-) -> Vec<i16> {
-    let mut digits = vec![0; digit_count * scalars.len()];
-    for (index, scalar) in scalars.iter().enumerate() {
-        let (sign, magnitude) = match scalar[3] >> ((SCALAR_BITS - 1) % 64) {
-            0 => (1, *scalar),
-            _ => (-1, subtract_words([0; 4], *scalar)),
-        };
-        let mut values = list_signed_digits(&magnitude, digit_bits);
-        for (window, digit) in (0..digit_count).zip(&mut values) {
-            digits[window * scalars.len() + index] = sign * digit;
+) -> Buffer<i16> {
+    let split_sign = |scalar: &Words| match scalar[3] >> ((SCALAR_BITS - 1) % 64) {
+        0 => (1, *scalar),
+        _ => (-1, subtract_words([0; 4], *scalar)),
+    };
+    let (signs, magnitudes): (Vec<i16>, Vec<_>) = scalars.iter().map(split_sign).unzip();
+    let mut digits = split_scalars(&magnitudes, digit_bits, digit_count);
+    dispatch!(|_simd| for digits in digits.chunks_mut(signs.len()) {
+        for (digit, sign) in digits.iter_mut().zip(&signs) {
+            *digit *= sign;
         }
-        let carry = values.next().expect("the digits do not end");
-        digits[(digit_count - 1) * scalars.len() + index] += sign * (carry << digit_bits);
-    }
+    });
     digits
 }
 
-/// Returns the signed digits of `scalars`, by digit and then by scalar.
+/// Returns the signed digits of `scalars` in base `2^digit_bits`, by digit and then by scalar. The
+/// last digit takes the remainder, and starts below bit [`SCALAR_BITS`] or at it.
+///
+/// A bias of half the base in every other digit replaces the carries.
 pub(super) fn split_scalars(scalars: &[Words], digit_bits: u32, digit_count: usize) -> Buffer<i16> {
-    let mut buffer = Buffer::new(digit_count * scalars.len());
-    let digits = &mut *buffer;
+    let (length, width, mut bias) = (scalars.len(), digit_bits as usize, [0; 4]);
+    for position in (1..digit_count).map(|index| index * width - 1) {
+        bias[position / 64] |= 1 << (position % 64);
+    }
+    // By word and then by scalar. The fifth word is zero.
+    let (mut words, mut digits) = (
+        Buffer::<u64>::new(5 * length),
+        Buffer::new(digit_count * length),
+    );
     for (index, scalar) in scalars.iter().enumerate() {
-        for (window, digit) in (0..digit_count).zip(list_signed_digits(scalar, digit_bits)) {
-            digits[window * scalars.len() + index] = digit;
+        for (word_index, word) in add_wrapping(*scalar, bias).into_iter().enumerate() {
+            words[word_index * length + index] = word;
         }
     }
-    buffer
-}
-
-/// Yields the signed digits of `words` in base `2^digit_bits`, least significant first.
-pub(super) fn list_signed_digits(words: &Words, digit_bits: u32) -> impl Iterator<Item = i16> {
-    let (padded, mut carry) = ([words[0], words[1], words[2], words[3], 0, 0], 0);
-    (0..)
-        .step_by(digit_bits as usize)
-        .map(move |position: usize| {
-            let pair =
-                u128::from(padded[position / 64]) | u128::from(padded[position / 64 + 1]) << 64;
-            let digit = ((pair >> (position % 64)) as i16 & ((1 << digit_bits) - 1)) + carry;
-            carry = (digit + (1 << (digit_bits - 1))) >> digit_bits;
-            digit - (carry << digit_bits)
-        })
+    for digit_index in 0..digit_count {
+        let (start, shift) = (digit_index * width / 64 * length, digit_index * width % 64);
+        let (mask, half) = match digit_index + 1 < digit_count {
+            true => ((1 << width) - 1, 1 << (width - 1)),
+            false => (-1, 0),
+        };
+        let (lows, highs) = words[start..][..2 * length].split_at(length);
+        let digits = &mut digits[digit_index * length..][..length];
+        dispatch!(
+            |_simd| for ((digit, low), high) in digits.iter_mut().zip(lows).zip(highs) {
+                *digit = ((low >> shift | high << 1 << (63 - shift)) as i16 & mask) - half;
+            }
+        );
+    }
+    digits
 }
 
 /// Writes the signed digits of `values` in base `2^digit_bits`, by digit and then by value. The

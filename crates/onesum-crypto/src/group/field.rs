@@ -21,6 +21,12 @@ pub(crate) trait Field: Copy {
     fn subtract(self, other: Self) -> Self;
     fn multiply(self, other: Self) -> Self;
     fn square(self) -> Self;
+
+    /// Like [`Self::multiply`], but never a call. It is for the innermost loops.
+    #[inline(always)]
+    fn multiply_inlined(self, other: Self) -> Self {
+        self.multiply(other)
+    }
 }
 
 /// Five limbs in base 2^51. The limbs of a factor must be below 2^54.

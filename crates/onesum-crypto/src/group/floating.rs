@@ -151,6 +151,11 @@ impl<V: Doubles> Field for Floating<V> {
     }
 
     #[inline(always)]
+    fn multiply_inlined(self, other: Self) -> Self {
+        self.compute_product::<false>(&other)
+    }
+
+    #[inline(always)]
     fn square(self) -> Self {
         V::call_outlined(
             #[inline(always)]

@@ -2,9 +2,7 @@
 
 use std::iter::successors;
 
-use bytemuck::cast_slice;
-
-use super::digits::{combine_windows, list_signed_digits, split_scalars, write_signed_digits};
+use super::digits::{combine_windows, split_scalars, write_signed_digits};
 use super::field::HALF;
 use super::lanes::{
     Kernel, Lanes, MAX_LANE_COUNT, MULTIPLE_COUNT, Vector, dispatch_lanes, split_rows,
@@ -117,17 +115,13 @@ impl FixedBase {
 
     /// Adds `factors[i] * base` to each `points[i]`.
     pub fn add_products(&self, points: &mut [Point], factors: &[Words]) {
-        let mut digits = Buffer::<[i16; DIGIT_COUNT]>::new(factors.len());
-        for (digits, factor) in digits.iter_mut().zip(factors) {
-            for (digit, value) in digits
-                .iter_mut()
-                .zip(list_signed_digits(factor, DIGIT_BITS))
-            {
-                *digit = value;
-            }
-        }
-        let products =
-            (self.0).sum_multiples(Executor::CurrentThread, cast_slice(&digits), DIGIT_COUNT);
+        let (windows, count) = (
+            split_scalars(factors, DIGIT_BITS, DIGIT_COUNT),
+            factors.len(),
+        );
+        let get_digit = |index| windows[index % DIGIT_COUNT * count + index / DIGIT_COUNT];
+        let digits = collect_buffer((0..windows.len()).map(get_digit));
+        let products = (self.0).sum_multiples(Executor::CurrentThread, &digits, DIGIT_COUNT);
         for (point, product) in points.iter_mut().zip(products.iter()) {
             *point = point.add_point(*product);
         }
