@@ -25,6 +25,7 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
     let mut verifiers = (0..VERIFIER_COUNT)
         .map(|_| BatchVerifier::new(&round))
         .collect::<Result<Vec<_>, _>>()?;
+    let mut seed_batches = [(); SIGNER_COUNT].map(|()| checker.start_batch());
     let mut replica_sums = (0..REPLICA_COUNT)
         .map(|index| ReplicaSum::new(&round, index))
         .collect::<Result<Vec<_>, _>>()?;
@@ -50,9 +51,9 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
             let open_seeds = |index: usize| {
                 CheckedSeeds::open_envelope(&header, index, &keys[index], &envelopes[index])
             };
-            for index in 0..SIGNER_COUNT {
+            for (index, seed_batch) in seed_batches.iter_mut().enumerate() {
                 let proof = ExpandedProof::new(Proof::from_bytes(&id, &proof)?);
-                checker.check_seeds(&proof, &open_seeds(index)?)?;
+                seed_batch.add_upload(&proof, &open_seeds(index)?)?;
                 if let Some(verifier) = verifiers.get_mut(index) {
                     verifier.add_proof(&proof);
                 }
@@ -64,12 +65,26 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
         })?;
         bodies.push(body);
     }
-    let mut row_sums = RowSums::new(layout);
-    for verifier in verifiers {
-        let verdict = measure_cpu(&mut cost.trusted, || verifier.finalize());
-        ensure!(verdict.invalid_indexes.is_empty(), "a proof is invalid");
-        row_sums = verdict.row_sums;
-    }
+    let row_sums = measure_cpu(&mut cost.trusted, || {
+        for seed_batch in seed_batches {
+            ensure!(
+                seed_batch.finalize().is_empty(),
+                "some seeds contradict their proof"
+            );
+        }
+        let mut encoded_sums = Vec::new();
+        for verifier in verifiers {
+            let verdict = verifier.finalize();
+            ensure!(verdict.invalid_indexes.is_empty(), "a proof is invalid");
+            encoded_sums = verdict.row_sums.to_bytes();
+        }
+        let mut totals = [(); REPLICA_COUNT].map(|()| RowSums::new(layout));
+        for total in &mut totals {
+            total.add_sums(&RowSums::from_bytes(layout, &encoded_sums)?);
+        }
+        let [total, ..] = totals;
+        Ok(total)
+    })?;
     let mut sum = MaskedSum::new(&round);
     measure_cpu(&mut cost.server, || sum.add_bodies(&bodies))?;
     let values = measure_cpu(&mut cost.round, || {
