@@ -41,10 +41,11 @@ impl Vector for __m256d {
         cast([word; 4])
     }
 
+    /// The barrier keeps the compiler from turning the blend into a masked store.
     #[inline(always)]
     fn select(mask: Self, unset: Self, set: Self) -> Self {
         // SAFETY: the invariant of `lanes`.
-        unsafe { _mm256_blendv_pd(unset, set, mask) }
+        unsafe { _mm256_blendv_pd(unset, set, mask) }.fix_order()
     }
 
     #[inline(always)]
@@ -156,7 +157,7 @@ impl Vector for __m512i {
     #[inline(always)]
     fn select(mask: Self, unset: Self, set: Self) -> Self {
         // SAFETY: the invariant of `lanes`.
-        unsafe { _mm512_mask_blend_epi64(_mm512_movepi64_mask(mask), unset, set) }
+        unsafe { _mm512_ternarylogic_epi64::<0xca>(mask, set, unset) }
     }
 
     #[inline(always)]
