@@ -21,11 +21,14 @@ use crate::simd::dispatch;
 use crate::tile::{RESIDUE_BITS, TILE_LENGTH};
 
 /// With at most this many primes, the sum is computed modulo each of them. That needs no inverse
-/// transform and no stored polynomial.
+/// transform.
 const MAX_DIRECT_PRIME_COUNT: usize = 5;
 
 /// Otherwise it is computed once over the integers, from this many primes. Their product is about 2^120.
 const BASIS_LENGTH: usize = 4;
+
+/// A CRT term for each prime of the basis, and their quotient.
+const ROW_COUNT: usize = BASIS_LENGTH + 1;
 
 /// The most uploads in one sum. A folded `c` has a norm below 2^72.3 and a folded key one below 2^40.3,
 /// if each is within 1.1 times the largest expected norm, which no choice of seeds changes. By the
@@ -49,7 +52,7 @@ struct Fold {
     block_weights: Buffer<u32>,
     /// For each index in a sum, and each seed that the replica holds.
     seed_weights: Buffer<i32>,
-    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by part and prime. Empty for a direct check.
+    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by part and prime. It may be empty.
     polynomials: Buffer<[u32; PART_LENGTH]>,
 }
 
@@ -67,7 +70,7 @@ pub(crate) struct LinkSum {
 struct Scratch {
     columns: Buffer<FoldedStripe>,
     key: Buffer<i64>,
-    /// Two polynomials.
+    /// Two polynomials. After the interpolation, the quotients of each fold.
     residues: Buffer<u32>,
 }
 
@@ -86,7 +89,7 @@ impl LinkChecker {
             round: *round,
             folds,
         };
-        if !is_direct(layout) {
+        if stores_polynomials(layout) {
             checker.fold_polynomials();
         }
         checker
@@ -153,10 +156,20 @@ impl LinkChecker {
     /// Returns whether the claims of `sum` hold, and empties it. It must have an upload.
     pub fn finalize_sum(&self, sum: &mut LinkSum) -> Choice {
         let layout = &self.round.layout;
-        if is_direct(layout) {
-            self.subtract_evaluations(sum);
+        let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
+        for (&prime, products) in basis.iter().cycle().zip(sum.products.chunks_mut(length)) {
+            let factor = prime.compute_crt_factor(basis, length, RADIX_POWER - 1);
+            scale_residues(prime, products, factor);
+        }
+        if stores_polynomials(layout) {
+            sum.interpolate_products(layout);
+            self.subtract_stored(sum);
         } else {
-            self.subtract_coefficients(sum);
+            self.subtract_evaluations(sum);
+            if basis.len() < layout.prime_count {
+                sum.interpolate_products(layout);
+                self.subtract_sampled(sum);
+            }
         }
         let mut differences = 0;
         for (prime, claims) in layout.primes().iter().zip(sum.claims.iter_mut()) {
@@ -195,75 +208,95 @@ impl LinkChecker {
         }
     }
 
-    /// Subtracts the left sides from the claims. The inner product of two polynomials is the mean of the
-    /// first one's values times the second one's values at the inverse points.
+    /// Subtracts the left sides from the claims, for the primes of the basis. The inner product of two
+    /// polynomials is the mean of the first one's values times the second one's at the inverse points.
     fn subtract_evaluations(&self, sum: &mut LinkSum) {
         let layout = &self.round.layout;
-        let length = layout.degree.coefficient_count();
+        let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
         let block = &mut sum.scratch.residues[..length];
-        for (&prime, claims) in layout.primes().iter().zip(sum.claims.iter_mut()) {
-            let list_indexes = |fold_index| {
-                let start = (fold_index * layout.prime_count + prime.index) * length;
-                start..start + length
-            };
-            let factor = prime.compute_crt_factor(&[prime], length, RADIX_POWER - 1);
-            for fold_index in 0..FOLD_COUNT {
-                scale_residues(prime, &mut sum.products[list_indexes(fold_index)], factor);
-            }
-            let rows: [_; FOLD_COUNT] =
-                std::array::from_fn(|fold_index| &sum.products[list_indexes(fold_index)]);
+        for (&prime, claims) in basis.iter().zip(sum.claims.iter_mut()) {
+            let cofactor = prime.raise_to_power(prime.invert_cofactor(basis, 1), prime.value - 2);
+            let rows: [_; FOLD_COUNT] = std::array::from_fn(|fold_index| {
+                &sum.products[(fold_index * basis.len() + prime.index) * length..][..length]
+            });
             for block_index in 0..layout.block_count {
                 self.round.sample_mask_polynomial(block_index, prime, block);
                 reduce_residues(prime, block);
                 dispatch!(|_simd| block.reverse());
                 let products = sum_products(rows, block).into_iter().zip(&self.folds);
                 for (claim, (product, fold)) in claims.iter_mut().zip(products) {
-                    *claim -= product * i128::from(fold.block_weights[block_index]);
+                    *claim -= fold.weigh_block(prime, block_index, product, cofactor);
                 }
             }
         }
     }
 
-    /// Subtracts the left sides from the claims. With `Q` the basis's product and `t` the CRT term of its
-    /// prime `q`, an integer of the sum is `sum(t * Q / q) - quotient * Q`.
-    fn subtract_coefficients(&self, sum: &mut LinkSum) {
+    /// Subtracts the left sides from the claims, for the only block and the primes outside the basis.
+    fn subtract_sampled(&self, sum: &mut LinkSum) {
         let layout = &self.round.layout;
-        let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
-        let modulus: i128 = basis.iter().map(|prime| i128::from(prime.value)).product();
-        let cofactors = basis.iter().map(|prime| modulus / i128::from(prime.value));
-        let cofactors = Vec::from_iter(cofactors.chain([-modulus]));
-        let factors = Vec::from_iter(layout.primes().iter().map(|prime| {
-            std::array::from_fn::<_, { BASIS_LENGTH + 1 }, _>(|index| {
-                prime.reduce(cofactors[index])
-            })
-        }));
-        let quotients = &mut sum.scratch.residues[..PART_LENGTH];
-        let terms = sum.products.chunks_mut(BASIS_LENGTH * length);
-        for (fold_index, (fold, terms)) in self.folds.iter().zip(terms).enumerate() {
-            for (&prime, terms) in basis.iter().zip(terms.chunks_mut(length)) {
-                let factor = prime.compute_crt_factor(basis, length, RADIX_POWER - 1);
-                scale_residues(prime, terms, factor);
-                layout.degree.get_twiddles(prime).transform_inverse(terms);
+        let length = layout.degree.coefficient_count();
+        let mut block = Buffer::new(length);
+        for &prime in &layout.primes()[BASIS_LENGTH..] {
+            let (twiddles, factors) = (
+                layout.degree.compute_twiddles(prime),
+                compute_row_factors(layout, prime),
+            );
+            let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
+            self.round.sample_mask_polynomial(0, prime, &mut block);
+            reduce_residues(prime, &mut block);
+            twiddles.transform_inverse(&mut block);
+            for (fold_index, fold) in self.folds.iter().enumerate() {
+                let product = multiply_integers(sum.get_rows(fold_index, 0), &factors, &block);
+                sum.claims[prime.index][fold_index] -=
+                    fold.weigh_block(prime, 0, product, inverse_length);
             }
-            let starts = (0..length).step_by(PART_LENGTH);
+        }
+    }
+
+    /// Subtracts the left sides from the claims, for all primes.
+    fn subtract_stored(&self, sum: &mut LinkSum) {
+        let layout = &self.round.layout;
+        let factors = Vec::from_iter(
+            (layout.primes().iter()).map(|prime| compute_row_factors(layout, *prime)),
+        );
+        for (fold_index, fold) in self.folds.iter().enumerate() {
+            let starts = (0..).step_by(PART_LENGTH);
             for (parts, start) in fold.polynomials.chunks(layout.prime_count).zip(starts) {
-                let [a, b, c, d] =
-                    std::array::from_fn(|index| &terms[index * length + start..][..PART_LENGTH]);
-                dispatch!(|_simd| write_quotients([a, b, c, d], quotients));
-                let rows = [a, b, c, d, &*quotients];
                 for (index, (part, factors)) in parts.iter().zip(&factors).enumerate() {
-                    let claim = &mut sum.claims[index][fold_index];
-                    if index < BASIS_LENGTH {
+                    let rows = sum.get_rows(fold_index, start);
+                    let product = match index < BASIS_LENGTH {
                         // Modulo a prime of the basis, the other factors are zero.
-                        *claim -= sum_products([rows[index]], part)[0] * i128::from(factors[index]);
-                        continue;
-                    }
-                    for (product, factor) in sum_products(rows, part).into_iter().zip(factors) {
-                        *claim -= product * i128::from(*factor);
-                    }
+                        true => sum_products([rows[index]], part)[0] * i128::from(factors[index]),
+                        false => multiply_integers(rows, factors, part),
+                    };
+                    sum.claims[index][fold_index] -= product;
                 }
             }
         }
+    }
+}
+
+impl LinkSum {
+    /// Replaces the scaled evaluations by the CRT terms of the integers, and computes their quotients.
+    fn interpolate_products(&mut self, layout: &Layout) {
+        let length = layout.degree.coefficient_count();
+        let folds = self.products.chunks_mut(BASIS_LENGTH * length);
+        for (terms, quotients) in folds.zip(self.scratch.residues.chunks_mut(length)) {
+            for (&prime, terms) in list_basis(layout).iter().zip(terms.chunks_mut(length)) {
+                layout.degree.get_twiddles(prime).transform_inverse(terms);
+            }
+            dispatch!(|_simd| write_quotients(terms, quotients));
+        }
+    }
+
+    /// Returns the interpolated rows of one fold, from the column `start` on. With `Q` the basis's product
+    /// and `t` the term of its prime `q`, an integer is `sum(t * Q / q) - quotient * Q`.
+    fn get_rows(&self, fold_index: usize, start: usize) -> [&[u32]; ROW_COUNT] {
+        let length = self.scratch.key.len();
+        std::array::from_fn(|index| match index {
+            BASIS_LENGTH => &self.scratch.residues[fold_index * length + start..],
+            _ => &self.products[(fold_index * BASIS_LENGTH + index) * length + start..],
+        })
     }
 }
 
@@ -285,6 +318,12 @@ impl Scratch {
 }
 
 impl Fold {
+    /// Returns `product * factor` times the block's weight, modulo `prime`.
+    fn weigh_block(&self, prime: Prime, block_index: usize, product: i128, factor: u32) -> i128 {
+        let weight = i128::from(self.block_weights[block_index]) * i128::from(factor);
+        i128::from(prime.reduce_secret(product)) * weight
+    }
+
     /// Returns a weighted sum of the `claims` modulo `prime`. Its magnitude is below 2^62.
     fn combine_claims(&self, prime: Prime, seed_weights: &[i32], claims: &[LinkResidues]) -> i128 {
         let weigh_block = |(residues, weight): (&LinkResidues, &u32)| {
@@ -303,13 +342,15 @@ impl Fold {
     }
 }
 
-fn is_direct(layout: &Layout) -> bool {
-    layout.prime_count <= MAX_DIRECT_PRIME_COUNT
+/// A single block is sampled again for each sum. That is slower than storing it, but a replica has
+/// memory for the polynomials of only a few tasks.
+fn stores_polynomials(layout: &Layout) -> bool {
+    layout.prime_count > MAX_DIRECT_PRIME_COUNT && layout.block_count > 1
 }
 
 /// Lists the primes modulo which a [`LinkSum`] holds its products.
 fn list_basis(layout: &Layout) -> &'static [Prime] {
-    match is_direct(layout) {
+    match layout.prime_count <= MAX_DIRECT_PRIME_COUNT {
         true => layout.primes(),
         false => &layout.primes()[..BASIS_LENGTH],
     }
@@ -317,7 +358,27 @@ fn list_basis(layout: &Layout) -> &'static [Prime] {
 
 /// Counts the residues of [`Fold::polynomials`].
 fn count_stored_residues(layout: &Layout) -> usize {
-    usize::from(!is_direct(layout)) * layout.prime_count * layout.degree.coefficient_count()
+    usize::from(stores_polynomials(layout)) * layout.prime_count * layout.degree.coefficient_count()
+}
+
+/// Returns the factors of [`LinkSum::get_rows`], modulo `prime`.
+fn compute_row_factors(layout: &Layout, prime: Prime) -> [u32; ROW_COUNT] {
+    let basis = list_basis(layout);
+    let modulus: i128 = basis.iter().map(|prime| i128::from(prime.value)).product();
+    std::array::from_fn(|index| {
+        prime.reduce(modulus / basis.get(index).map_or(-1, |prime| i128::from(prime.value)))
+    })
+}
+
+/// Returns the inner product of `values` and the integers of `rows`, modulo the prime of `factors`.
+fn multiply_integers(
+    rows: [&[u32]; ROW_COUNT],
+    factors: &[u32; ROW_COUNT],
+    values: &[u32],
+) -> i128 {
+    (sum_products(rows, values).into_iter().zip(factors))
+        .map(|(product, factor)| product * i128::from(*factor))
+        .sum()
 }
 
 /// Writes `sum(weights[j] * keys[j])`.
@@ -336,9 +397,9 @@ fn fold_keys(keys: &[Buffer<i8>], weights: &[i32], sums: &mut [i64]) {
 
 /// Rounds `sum(t / q)`, which is within 0.19 of an integer. Each `q` is within 0.3% of 2^30.
 #[inline(always)]
-fn write_quotients(terms: [&[u32]; BASIS_LENGTH], quotients: &mut [u32]) {
+fn write_quotients(terms: &[u32], quotients: &mut [u32]) {
     quotients.fill(1 << (RESIDUE_BITS - 2));
-    for terms in terms {
+    for terms in terms.chunks(quotients.len()) {
         for (sum, term) in quotients.iter_mut().zip(terms) {
             *sum += term >> 1;
         }

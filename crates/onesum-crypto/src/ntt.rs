@@ -40,20 +40,20 @@ impl Twiddles {
 
     /// The root of `prime` has the order `2 * degree`.
     pub fn compute(prime: Prime, degree: usize) -> Self {
-        let mut values = Buffer::new(degree);
+        let (mut values, mut quotients) = (Buffer::new(degree), Buffer::new(degree));
         values[0] = 1;
-        for length in (0..degree.ilog2()).map(|level| 1 << level) {
-            let step = prime.raise_to_power(prime.root, (degree / length / 2) as u32);
+        let mut steps = Vec::from_iter(
+            std::iter::successors(Some(prime.root), |step| Some(prime.multiply(*step, *step)))
+                .take(degree.ilog2() as usize),
+        );
+        steps.reverse();
+        for (level, step) in steps.into_iter().enumerate() {
+            let length = 1 << level;
             values.copy_within(..length, length);
             // Padding to a whole vector only scales zeros.
             scale_residues(prime, &mut values[length..][..length.max(MAX_LANES)], step);
         }
-        // value * 2^32 = quotient * q + remainder, so modulo 2^32 the quotient is -remainder / q.
-        let mut quotients = values.clone();
-        scale_residues(prime, &mut quotients, prime.reduce(1 << 32));
-        for remainder in quotients.iter_mut() {
-            *remainder = remainder.wrapping_mul(prime.inverse).wrapping_neg();
-        }
+        dispatch!(|simd| write_quotients(Modulus::new(simd, prime), &values, &mut quotients));
         Self {
             prime,
             values,
@@ -81,6 +81,21 @@ impl Twiddles {
     /// See [`transform_inverse`].
     pub fn transform_inverse(&self, values: &mut [u32]) {
         dispatch!(|simd| run_inverse(Modulus::new(simd, self.prime), self, values));
+    }
+}
+
+/// `value * 2^32 = quotient * q + remainder`, so modulo 2^32 the quotient is `-remainder / q`.
+#[inline(always)]
+fn write_quotients<S: Simd>(modulus: Modulus<S>, values: &[u32], quotients: &mut [u32]) {
+    let (simd, prime) = (modulus.simd, modulus.prime);
+    let radix = modulus.splat_factor(prime.reduce(1 << 32));
+    let factor = simd.splat(prime.inverse.wrapping_neg());
+    for (quotients, values) in
+        (quotients.chunks_exact_mut(S::LANES)).zip(values.chunks_exact(S::LANES))
+    {
+        let product = modulus.multiply_by_factor(simd.load(values), radix);
+        let remainder = simd.reduce_once(product, modulus.q);
+        simd.store(quotients, simd.multiply_low(remainder, factor));
     }
 }
 

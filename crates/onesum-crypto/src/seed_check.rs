@@ -19,7 +19,7 @@ use crate::seeds::CheckedSeeds;
 use crate::shares::{Share, sample_key};
 use crate::verifier::ExpandedProof;
 
-/// One replica's private weights for link shares. They serve a whole round. With over five primes they
+/// One replica's private weights for link shares. They serve a whole round. With several blocks they
 /// take `8 * P * N` bytes: 4.7 MB for 2,000,000 int32 values.
 ///
 /// A false link share passes with a probability below 2^-56.

@@ -7,13 +7,25 @@ use crate::prover::Step;
 use crate::shares::Share;
 use crate::*;
 
-/// Returns a fixture that is checked modulo each prime, and one that is checked over the integers.
-fn create_fixtures(seed_count: usize) -> [Fixture; 2] {
-    [(100, false), (4_000, true)].map(|(dimension, has_polynomials)| {
-        let layout = create_default_layout(&create_integer_task(dimension, 32, 40_000));
+/// Returns fixtures that are checked modulo each prime, with a sampled block, and with stored polynomials.
+fn create_fixtures(seed_count: usize) -> [Fixture; 3] {
+    let create_layout =
+        |dimension| create_default_layout(&create_integer_task(dimension, 32, 40_000));
+    let [small, large] = [100, 4_000].map(create_layout);
+    assert!(small.prime_count <= 5 && large.prime_count > 5 && large.block_count == 1);
+    [(small, 2), (large, 1), (large, 2)].map(|(layout, block_count)| {
+        // A second block holds zeros.
+        let layout = Layout {
+            block_count,
+            ..layout
+        };
         let fixture = Fixture::with_layout(&layout, seed_count, 32);
         let size = SeedChecker::get_memory_size(&fixture.round);
-        assert_eq!(size > 10_000, has_polynomials, "{layout:?}");
+        assert_eq!(
+            size > 10_000,
+            layout.prime_count > 5 && block_count == 2,
+            "{layout:?}"
+        );
         fixture
     })
 }
@@ -73,7 +85,7 @@ fn a_batch_longer_than_one_sum_names_its_false_uploads_on_every_backend() {
 
 #[test]
 fn an_upload_that_is_refused_at_once_has_no_index() {
-    let [fixture, _] = create_fixtures(4);
+    let [fixture, ..] = create_fixtures(4);
     let checker = SeedChecker::new(&fixture.round).unwrap();
     let (invalid, mut batch) = (build_upload(&fixture, 0, 1), checker.start_batch());
     let refused = invalid.alter_proof(|proof| proof.fingerprints[3][0] ^= 1);
