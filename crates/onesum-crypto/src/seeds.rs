@@ -14,7 +14,6 @@ use crate::keystream::derive_digest;
 use crate::round::UploadId;
 
 /// The `seed_count - 1` seeds that one replica may hold. They are erased on drop.
-#[derive(Clone)]
 pub struct CheckedSeeds {
     pub(crate) header: Header,
     pub(crate) replica_index: usize,
