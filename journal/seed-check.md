@@ -31,6 +31,19 @@ Two virtual machines without cycle counters, at 2,000,000 int32 values, in ms fo
 
 The changes of one row were timed together. In the profile, `Gamma` went from 0.20 to 0.14.
 
+One run on Zen 3 compared 3104aaf8 with e466635f, which lacks the fifth and the eighth row. These are medians.
+
+| Zen 3 | Idle: before | After | Busy: before | After |
+|---|--:|--:|--:|--:|
+| Expansion | 1.71 | 1.04 | 2.79 | 1.47 |
+| Seed check, alone | 3.47 | 3.00 | 5.99 | 5.57 |
+| Seed check, in a batch of 8 | 3.47 | 1.98 | 5.99 | 3.47 |
+| Adding the seeds | 0.60 | 0.44 | 0.92 | 0.73 |
+| Validation | 7.8 | 6.1 | 12.5 | 10.3 |
+| Validation of floats | 4.8 | 3.3 | | |
+| Seed check, alone, at 100 values | 0.47 | 0.25 | | |
+| Seed check, alone, at 1,000 values | 0.48 | 0.38 | | |
+
 ## The batch
 
 A replica's equation is trilinear in the columns, the key and the mask polynomial, and only the first two belong to an upload. So an upload needs 16 forward transforms: two operands, two folds and
@@ -41,6 +54,17 @@ A failed batch is checked again upload by upload, from 11 kB of each. Bisection 
 By the stages' times, a batch with one false link share costs about what every batch cost before.
 
 `secret_flow` found that the first version kept structs with padding in a `Vec`. The padding held stale bytes of the stack, and was freed without erasure.
+
+## Many tasks
+
+Thirty tasks of 10,000 to 200,000 values each needed 1.2 to 4.7 MB of polynomials, and a replica has room for a few. Every batch built them again. So a layout with one block now stores none:
+a batch samples the block, and takes one inverse transform for each prime outside the basis. That **costs a deployment with one such task** up to 2.6 ms for each batch.
+
+| Intel, AVX2 | Building the polynomials | A batch of one: stored | Sampled | Each of 8: stored | Sampled |
+|---|--:|--:|--:|--:|--:|
+| 20,000 values | 7.3 | 3.9 | 5.7 | 2.1 | 2.3 |
+| 200,000 values | 8.9 | 3.9 | 6.5 | 2.3 | 3.0 |
+| 500,000 values, in two blocks, which stay stored | 7.6 | 4.0 | 10.6 | 2.7 | 3.3 |
 
 ## The validator
 
@@ -98,6 +122,11 @@ These are counts for one signer in a long batch, at Zen 3's four vector instruct
 | A batch's fixed part | | 13% |
 | **Total** | **4.5, or 1.5 ms** | The rest is erasure, hashes and scalars |
 
+A signer takes 3.0 ms on an idle core, twice that count. Two busy threads take 4.9 ms each, so the core is at 1.6 times it. **Three signers then cost 15 ms and four additions 3, so the replicas miss their 12 ms
+before any proof is verified.** At the roofline, three signers on busy cores would still take 9. The format fixes the keystream and the lookups, and the error bound the transforms.
+
+BLAKE3 is 60% of a validation. Two busy threads run its 2.2 instructions for each byte at about 3.3 in a cycle, of four.
+
 ## Not built
 
 | Option | Evidence | Why not |
@@ -105,7 +134,7 @@ These are counts for one signer in a long batch, at Zen 3's four vector instruct
 | Ten `f64` FFTs instead of 16 transforms | A loop of the same shape took 42 µs against 38 on Zen 3, and 41 against 69 on Intel. By instruction counts I had expected 2.4 times less | It saves at most 0.3 ms, needs 3 MB of sums, and is exact only under a statistical model of rounding |
 | Private primes of 28 bits, without reductions | That loop took 13 to 16% less on Zen 3: about 0.15 ms | A second arithmetic, and a statistical bound on the integers instead of Cauchy-Schwarz |
 | Three primes | The weights would have 21 bits | The error would be 2^-40 |
-| One fold | The folds are 54% of a signer's profile | A device that colludes with a replica would abort a round with probability 2^-28 |
+| One fold | The folds are 54% of a signer's profile, so about 4 ms for an update on busy cores | Two honest signers would still give 2^-55, but a device that colludes with a replica would abort a round with probability 2^-28 |
 | Adding the seeds while they are checked, and subtracting those that never become members | An estimated 0.4 ms at each signer | The released sum would no longer follow from the certified batches alone |
 | An expanded X-Wing key | 40% of an opening's 0.11 ms | The `x-wing` crate does not offer it, and encapsulation stays with vetted crates |
 | A faster unmasking | No function has over 14% of its 130 ms | It runs once for a round |
