@@ -61,7 +61,7 @@ impl Kernel {
             #[cfg(target_arch = "x86_64")]
             InstructionSet::Avx2(simd) => Self::Fma(simd),
             #[cfg(target_arch = "aarch64")]
-            InstructionSet::Neon(_) => Self::Neon,
+            InstructionSet::Neon(_) => super::neon::choose_kernel(),
             InstructionSet::Portable(_) => Self::Portable,
         }
     }

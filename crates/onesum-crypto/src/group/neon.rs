@@ -5,11 +5,46 @@
 
 use std::arch::aarch64::*;
 use std::arch::asm;
+use std::hint::black_box;
+use std::time::{Duration, Instant};
 
 use bytemuck::cast;
+use once_cell::race::OnceBool;
 
 use super::floating::Doubles;
-use super::lanes::{MULTIPLE_COUNT, Vector};
+use super::lanes::{Kernel, Lanes, MULTIPLE_COUNT, Vector, dispatch_lanes};
+use super::point::Point;
+
+/// Returns the faster kernel, which this process measures once, in under a millisecond.
+///
+/// NEON is faster where the 64-bit multiplier is slow, as in Cortex-A76, and slower on Cortex-A710.
+/// No feature flag tells those apart. Unit tests always take NEON, which an emulator would not choose.
+pub(super) fn choose_kernel() -> Kernel {
+    static IS_NEON_FASTER: OnceBool = OnceBool::new();
+    let compare_kernels = || {
+        let times = [(); 3].map(|()| [Kernel::Neon, Kernel::Portable].map(time_additions));
+        let [neon, portable] = [0, 1].map(|index| times.iter().map(|pair| pair[index]).min());
+        neon < portable
+    };
+    match cfg!(test) || IS_NEON_FASTER.get_or_init(compare_kernels) {
+        true => Kernel::Neon,
+        false => Kernel::Portable,
+    }
+}
+
+fn time_additions(kernel: Kernel) -> Duration {
+    const POINT_COUNT: usize = 64;
+
+    let start_time = Instant::now();
+    dispatch_lanes!(kernel, |L| {
+        let mut point = Point::<L>::create_identity();
+        for _ in 0..POINT_COUNT / L::LANE_COUNT {
+            let [x, y, z, _] = black_box(point).0;
+            point = black_box(point.add_affine([x, y, z]));
+        }
+    });
+    start_time.elapsed()
+}
 
 impl Vector for float64x2_t {
     /// The index of each byte among those of the candidates.

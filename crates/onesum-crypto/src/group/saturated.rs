@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::field::{Element, Field, LIMB_MASK};
 use super::lanes::{Lanes, MULTIPLE_COUNT, Vector};
-use super::scalars::multiply_wide;
+use super::scalars::{add_word_product, multiply_wide};
 
 /// `2^256` modulo `p`.
 const RADIX_RESIDUE: u64 = 38;
@@ -64,12 +64,11 @@ impl Field for Saturated {
 
     #[inline(always)]
     fn multiply(self, other: Self) -> Self {
-        let (product, mut words, mut carry) = (multiply_wide(&self.0, &other.0), [0; 4], 0);
-        for (index, word) in words.iter_mut().enumerate() {
-            (*word, carry) =
-                product[index + 4].carrying_mul_add(RADIX_RESIDUE, product[index], carry);
-        }
-        Self::reduce_overflow(words, carry)
+        let [a, b, c, d, high @ ..] = multiply_wide(&self.0, &other.0);
+        let mut sums = [a, b, c, d, 0];
+        add_word_product(&mut sums, &high, RADIX_RESIDUE);
+        let [words @ .., overflow] = sums;
+        Self::reduce_overflow(words, overflow)
     }
 
     #[inline(always)]

@@ -145,14 +145,23 @@ pub(crate) type WideWords = [u64; 8];
 pub(crate) fn multiply_wide<const COUNT: usize>(left: &Words, right: &[u64; COUNT]) -> WideWords {
     let mut product = [0; 8];
     for (offset, right) in right.iter().enumerate() {
-        let mut carry = 0;
-        for (index, left) in left.iter().enumerate() {
-            (product[offset + index], carry) =
-                left.carrying_mul_add(*right, product[offset + index], carry);
-        }
-        product[offset + 4] = carry;
+        add_word_product(&mut product[offset..], left, *right);
     }
     product
+}
+
+/// Adds `left * right` to the first four of `sums`, and overwrites the fifth. Separate chains for the
+/// low and the high halves keep each carry in the processor's flag.
+#[inline(always)]
+pub(super) fn add_word_product(sums: &mut [u64], left: &Words, right: u64) {
+    let (products, mut carry) = (left.map(|word| word.carrying_mul(right, 0)), false);
+    for (sum, (low, _)) in sums.iter_mut().zip(products) {
+        (*sum, carry) = sum.carrying_add(low, carry);
+    }
+    sums[4] = std::mem::take(&mut carry).into();
+    for (sum, (_, high)) in sums[1..].iter_mut().zip(products) {
+        (*sum, carry) = sum.carrying_add(high, carry);
+    }
 }
 
 /// Returns `wide / 2^256` modulo the group order.
