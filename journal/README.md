@@ -51,7 +51,7 @@ Read these first. They explain most of the design.
 - [confinement](confinement.md): Keeping other nodes from a replica's secret
 - [connection-limit](connection-limit.md): Bounding connections without letting silent ones starve phones
 - [cryptography-review](cryptography-review.md): Cryptography review
-- [curve-arithmetic](curve-arithmetic.md): The curve's field on fused multiply-add
+- [curve-arithmetic](curve-arithmetic.md): The verifier and the device without IFMA
 - [dead-urls](dead-urls.md): A dead URL in a device's list
 - [deadline-function](deadline-function.md): The deadline as a function of facts
 - [decision-log](decision-log.md): The decision log

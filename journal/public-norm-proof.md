@@ -85,4 +85,4 @@ Each rule has a test that builds the upload which breaks only that rule. A copy 
 ## Not tried
 
 - Points that arrive uncompressed. Decoding is about a tenth of a batch verification with IFMA.
-- A NEON field, and constant-time row commitments.
+- Constant-time row commitments. [curve-arithmetic.md](curve-arithmetic.md) has the later fields for AVX2 and NEON.
