@@ -22,6 +22,8 @@ pub struct TaskSettings {
     pub min_phone_count: u32,
     /// The created tasks take these in turn. The default is the first task's.
     pub dimensions: Vec<u32>,
+    /// With `assign_models`, the tasks' first rounds start evenly over this time, and not together.
+    pub stagger_seconds: f64,
     /// The last tasks, which are created one by one during the first round of the others.
     pub late_count: u32,
     /// The last tasks, whose dimension grows by a half as early as the service allows.
@@ -42,6 +44,7 @@ impl Default for TaskSettings {
             zipf_exponent: 1.0,
             min_phone_count: 1_200,
             dimensions: Vec::new(),
+            stagger_seconds: 0.0,
             late_count: 0,
             reshaped_count: 0,
             retired_count: 0,
@@ -89,11 +92,12 @@ impl TaskSettings {
             self.min_phone_count,
             1..=super::MAX_PHONE_COUNT,
         )?;
-        check_range(
-            "tasks.idle_seconds",
-            self.idle_seconds,
-            0.0..=super::MAX_SECONDS,
-        )?;
+        for (key, seconds) in [
+            ("tasks.idle_seconds", self.idle_seconds),
+            ("tasks.stagger_seconds", self.stagger_seconds),
+        ] {
+            check_range(key, seconds, 0.0..=super::MAX_SECONDS)?;
+        }
         [
             ("tasks.late_count", self.late_count),
             ("tasks.reshaped_count", self.reshaped_count),
@@ -123,6 +127,9 @@ impl Scenario {
         let plan_task = |index: u32| {
             let is_idle = index >= tasks.count;
             let late_rank = (index + 1 + tasks.late_count).saturating_sub(tasks.count);
+            let mut generator = self.generator.clone();
+            generator.model_delay_seconds +=
+                tasks.stagger_seconds * f64::from(index) / f64::from(tasks.count);
             TaskPlan {
                 name: format!("task-{index}"),
                 dimension: dimensions.next().unwrap_or(first_dimension),
@@ -132,6 +139,7 @@ impl Scenario {
                         .unwrap_or(&tasks.min_phone_count),
                     seed: self.seed.wrapping_add(u64::from(index) << 32),
                     faults: FaultSettings::default(),
+                    generator,
                     ..self.clone()
                 },
                 start_delay: match is_idle {
@@ -150,6 +158,14 @@ impl Scenario {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn staggered_tasks_get_their_first_models_in_turn() {
+        let text = "phone_count = 1\ntasks = { count = 3, stagger_seconds = 60 }\ngenerator.model_delay_seconds = 5";
+        let plans = Scenario::from_toml(text).unwrap().plan_tasks(5);
+        let delays = (plans.iter()).map(|plan| plan.scenario.generator.model_delay_seconds);
+        assert_eq!(Vec::from_iter(delays), [25.0, 45.0]);
+    }
 
     #[test]
     fn each_task_has_its_share_of_phones_and_its_events() {
