@@ -36,3 +36,44 @@ A counting allocator gives the peak beside the request, with six seeds and a `ma
 | 20,000 | 1.9 | 2.0 | 4.7 |
 | 200,000 | 2.8 | 3.5 | 4.7 |
 | 2,000,000 | 3.3 | 4.7 | 4.7 |
+
+The first estimate, 36 proofs for a batch, had been fitted before the seed check became a batch check. With it and a budget of 33 MB, the launcher's `tests/memory.rs` peaked at 55.4 MB.
+With this table, 31 MB and one waiting request, it peaks at 48.2 MB on six workers.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Workers | One for each core, from three to eight | Always eight: on a small host the extra threads only delay the main thread, and with the default `RLIMIT_MEMLOCK` their stacks do not fit |
+| Memory | One budget for running jobs, seed checkers and accumulators. A job's checker is part of its admission | Three fixed limits: a worker that waited for a checker's memory held a lock that every other batch needed |
+| The launcher's queue | It bounds the jobs that have not started, which the enclave reports | Bounding all unanswered jobs: eight workers would need 16 MB of requests, also when only one job fits |
+| A batch on several threads | Not built | Each part would repeat the fixed cost of the seed check |
+| Merging concurrent requests | Not built | The enclave has no clock, and unsaturated replicas rarely hold two requests of one round |
+| Batch size | A batch fills during the wait for its commit, for up to 0.6 s | A whole commit interval: admission takes a gap of 1 s for an outage |
+| The size limit after a pause | It stays valid while large batches keep starting | Valid for 3 s: a burst at replicas that had just slowed down got batches of 32, and 7 of the 34 `overload` seeds missed their limit. That run also lacked the commit's start from the last byte. With both changes none does |
+| A batch that loses an upload | Replicas cache passed checks, and the remainder goes to the same signers | No cache: at 0.5% duplicates, batches of 17 would check 8% of the uploads twice, which is most of their gain |
+| The cached seeds | Encrypted under the round key | Plain, and erased at the outcome: a running job could insert some afterwards |
+| Feeds | After 32 new members, or with the next probe | After each commit: with fifty tasks a request had two or three members |
+
+## Calls for each upload
+
+| With four replicas | Before | Now | The protocol's least |
+|---|--:|--:|--:|
+| Seed checks; proof checks; feeds | 3; 2; 4 | 3; 2; 4 | 3; 2; 3 |
+| Envelopes opened | 7 | 4 | 3 |
+| Round keys derived | One for each request | One for each round and state of the log | |
+
+These follow from the code. Feeding only a quorum would leave the fourth replica a whole round to add after a failure.
+
+## Fifty rounds that close together
+
+With six seeds, an accumulator takes 0.17 MB at 1,000 values and 0.7 MB from 20,000 on. Fifty mixed tasks need 33 MB, so some rounds are fed after their close.
+On separate machines, results then took 16 s at the median and up to 47 s, and 50 rounds were finalized 138 times. The code showed three causes, which were fixed together:
+
+| Cause | Now |
+|---|---|
+| A closed round evicted the largest open round, or any closed one of a higher id, even if that was fully fed | It waits for releases, and then evicts the fewest members. New open rounds leave 4 MB for it |
+| A round that was refused once stayed without an accumulator until its close | It is offered again as it grows, so the largest rounds get the memory first |
+| A finalizer that fed a round, or waited for its node's other decisions, showed no progress and lost its lease | Both count as progress |
+
+Paging sealed accumulators out to the launcher would remove the late feeds. It was not built: the votes on a release would then wait for a read from the host.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use onesum_protocol::api::encode_base64;
 use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Round, RoundNumber};
 use onesum_quorum::Quorum;
+use onesum_runtime::record_progress;
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView, read_announcement};
 use onesum_state::recovery::record_log_state;
 use onesum_state::retry::FailureLog;
@@ -14,7 +15,7 @@ use onesum_storage::Ledger;
 use parking_lot::RwLock;
 
 use crate::error::Result;
-use crate::lease::{Lease, record_progress};
+use crate::lease::Lease;
 use crate::replica_probe::ReplicaProbe;
 
 /// A verified announcement.

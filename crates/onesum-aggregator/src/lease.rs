@@ -6,16 +6,16 @@
 //!
 //! A holder that has stalled stops writing, but goes on with its attempt.
 
-use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_runtime::{measure_stall, track_progress};
 use onesum_state::ledger::{Duty, Head, LedgerView, ProcessId};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{Ledger, Version};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::error::Result;
 use crate::jitter::Jitter;
@@ -33,19 +33,9 @@ pub(crate) const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// every node thus attracts only a few.
 const STALL_TIMEOUT_FACTOR: u32 = 4;
 
-tokio::task_local! {
-    /// When the attempt of [`Lease::run_until_done`] last made progress.
-    static PROGRESS_AT: Cell<Instant>;
-}
-
-/// Notes that the attempt that is being polled, if any, has completed a step.
-pub(crate) fn record_progress() {
-    let _ = PROGRESS_AT.try_with(|time| time.set(Instant::now()));
-}
-
 pub(crate) struct Lease {
     pub duty: Duty,
-    /// How long the first holder renews the lease after its last [`record_progress`].
+    /// How long the first holder renews the lease after its last [`onesum_runtime::record_progress`].
     pub stall_timeout: Duration,
     pub process: ProcessId,
     pub ledger: Arc<dyn Ledger>,
@@ -81,7 +71,7 @@ impl Lease {
                 has_failed &= change_count == 0;
                 stall_timeout =
                     stall_timeout.saturating_mul(STALL_TIMEOUT_FACTOR.saturating_pow(change_count));
-                let has_progress = move || PROGRESS_AT.with(Cell::get).elapsed() < stall_timeout;
+                let has_progress = move || measure_stall() < stall_timeout;
                 let work = async {
                     tokio::select! {
                         biased;
@@ -90,7 +80,7 @@ impl Lease {
                         never = self.renew_while(has_progress), if !has_failed => match never {},
                     }
                 };
-                PROGRESS_AT.scope(Instant::now().into(), work).await
+                track_progress(work).await
             };
             match result.await {
                 Ok(()) => return Ok(()),

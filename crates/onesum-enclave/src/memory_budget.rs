@@ -128,13 +128,13 @@ mod tests {
     }
 
     #[test]
-    fn twelve_tasks_keep_their_checkers_until_a_job_needs_the_memory() {
+    fn three_tasks_keep_their_checkers_until_a_job_needs_the_memory() {
         let mut budget = MemoryBudget::default();
-        for round_byte in 0..12 {
-            run_job(&mut budget, &build_job(10_000, round_byte, 500_000));
+        for round_byte in 0..3 {
+            run_job(&mut budget, &build_job(2_000_000, round_byte, 500_000));
         }
-        assert_eq!(budget.checkers.len(), 12);
-        let large_job = build_job(10_000, 7, MAX_TOTAL_BYTES);
+        assert_eq!(budget.checkers.len(), 3);
+        let large_job = build_job(2_000_000, 1, MAX_TOTAL_BYTES);
         run_job(&mut budget, &large_job);
         let rounds = Vec::from_iter(budget.checkers.iter().map(|(round, _)| Some(*round)));
         assert_eq!(rounds, [large_job.checked_round]);

@@ -41,22 +41,26 @@ pub(crate) struct UploadKey(Digest);
 
 /// Opens the envelopes of one replica and round, unless the cache has their seeds.
 #[derive(Clone, Copy)]
-pub(crate) struct SeedOpener<'a> {
+pub struct SeedOpener<'a> {
+    /// The replica's cache.
     pub cache: &'a UploadCache,
+    /// The round, with its model.
     pub round: &'a Round,
+    /// The replica's index.
     pub replica_index: u8,
+    /// Its private key for the round.
     pub round_key: &'a RoundSecretKey,
 }
 
 impl SeedOpener<'_> {
-    pub fn compute_key(&self, member: &MemberView) -> UploadKey {
+    pub(crate) fn compute_key(&self, member: &MemberView) -> UploadKey {
         let round = (self.round.descriptor_digest(), self.round.model_digest());
         let input = (round, self.replica_index, member);
         UploadKey(Digest::hash_in_context("onesum v3 cached upload", &input))
     }
 
     /// Returns the seeds of `member`, which has `key`, with the last check that it has passed.
-    pub fn open_seeds(
+    pub(crate) fn open_seeds(
         &self,
         key: UploadKey,
         member: &MemberView,

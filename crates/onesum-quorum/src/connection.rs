@@ -54,6 +54,8 @@ pub(crate) struct Observations {
     pub needs_repair: bool,
     /// Whether the last append failed for lack of seeds that no replica forwarded.
     pub has_failed_repair: bool,
+    /// Whether the last append failed for lack of memory.
+    pub lacks_memory: bool,
     /// Whether the last probe found a member. `None` before the first.
     pub is_working: Option<bool>,
     /// That of the last status request of a probe.

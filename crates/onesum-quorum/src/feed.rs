@@ -14,7 +14,8 @@ use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::VerifiedState;
 use onesum_protocol::{MemberSet, PublicKey, RoundNumber};
-use tokio::time::{Instant, sleep};
+use onesum_runtime::record_progress;
+use tokio::time::sleep;
 
 use crate::repair::ReplicaBatches;
 use crate::{BatchSource, Quorum, ReplicaError, RoundMembers, SharedMembers};
@@ -31,9 +32,16 @@ const ACCUMULATOR_COUNT: u64 = 2;
 const MIN_REPAIR_DELAY: Duration = Duration::from_millis(500);
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(8);
 
-/// An open round for which a replica had no memory is offered again after this time, which then doubles.
-/// Memory is scarce for a few seconds whenever many tasks' rounds overlap with their successors.
-const MIN_DEFERRAL: Duration = Duration::from_secs(4);
+/// An open round for which a replica had no memory is offered again once it has grown by half, and by this
+/// many members. The largest rounds thus get the memory that becomes free.
+const MIN_DEFERRED_COUNT: u32 = 256;
+
+/// With more tasks their accumulators may not all fit, so each round starts as a deferred one.
+const MAX_UNDEFERRED_TASK_COUNT: usize = 8;
+
+/// A closed round asks for memory at this interval, this many times. A replica yields after 32 refusals.
+const MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_MEMORY_RETRY_COUNT: usize = 64;
 
 /// A round whose member list is final.
 pub(crate) struct ClosedRound<'a> {
@@ -63,8 +71,8 @@ impl<'a> ClosedRound<'a> {
 struct CheckedMembers {
     ballot_key: Option<PublicKey>,
     sets: BTreeMap<RoundNumber, MemberSet>,
-    /// The rounds for which it had no memory, with the time of the last refusal and the wait after that.
-    deferred_rounds: BTreeMap<RoundNumber, (Instant, Duration)>,
+    /// The rounds for which it had no memory, with the member count at which each is offered again.
+    deferred_rounds: BTreeMap<RoundNumber, u32>,
 }
 
 impl Quorum {
@@ -86,6 +94,26 @@ impl Quorum {
             .progress
             .get(&round)
             .copied()
+    }
+
+    /// Like [`Self::feed_closed_round`], but waits while other rounds take the replica's memory. Their
+    /// decisions free it, so the caller must not hold the decision lock.
+    pub(crate) async fn feed_when_memory_is_free(
+        &self,
+        replica_index: u8,
+        closed_round: &ClosedRound<'_>,
+        progress: Option<MemberSet>,
+    ) -> Result<(), ReplicaError> {
+        let mut result = (self.feed_closed_round(replica_index, closed_round, progress)).await;
+        for _ in 0..MAX_MEMORY_RETRY_COUNT {
+            if result != Err(Refusal::AccumulatorsFull.into()) {
+                break;
+            }
+            record_progress();
+            sleep(MEMORY_RETRY_INTERVAL).await;
+            result = (self.feed_closed_round(replica_index, closed_round, None)).await;
+        }
+        result
     }
 
     /// Makes the replica hold exactly the members of `closed_round`. It has just reported `progress`.
@@ -193,17 +221,23 @@ impl Quorum {
             if round.round < task.next_round || !has_seeds {
                 continue;
             }
-            let deferral = checked.deferred_rounds.get(&round.round).copied();
+            let member_count = round.members.read().count();
+            let min_count = (checked.deferred_rounds.get(&round.round).copied()).or((state
+                .state()
+                .tasks
+                .len()
+                > MAX_UNDEFERRED_TASK_COUNT)
+                .then_some(MIN_DEFERRED_COUNT));
             let has_accumulator = round.round < task.next_round.advance_by(ACCUMULATOR_COUNT)
-                && deferral.is_none_or(|(refused_at, wait)| refused_at.elapsed() >= wait);
+                && Some(member_count) >= min_count;
             let mut round_result = Err(Refusal::AccumulatorsFull.into());
             if has_accumulator {
                 round_result = self.feed_round(replica_index, &round, None, source).await;
             }
             if round_result == Err(Refusal::AccumulatorsFull.into()) {
                 if has_accumulator {
-                    let wait = deferral.map_or(MIN_DEFERRAL, |(_, wait)| 2 * wait);
-                    (checked.deferred_rounds).insert(round.round, (Instant::now(), wait));
+                    let growth = (member_count / 2).max(MIN_DEFERRED_COUNT);
+                    (checked.deferred_rounds).insert(round.round, member_count + growth);
                 }
                 let set = checked.sets.entry(round.round).or_default();
                 round_result = self.check_round(replica_index, &round, set, source).await;
@@ -282,8 +316,10 @@ impl Quorum {
             self.lock_observations(replica_index)
                 .progress
                 .insert(round.round, progress);
-            replies_without_progress +=
-                u32::from(known.is_some_and(|known| progress.count <= known.count));
+            match known {
+                Some(known) if progress.count <= known.count => replies_without_progress += 1,
+                _ => record_progress(),
+            }
         }
         Err(ReplicaError::CompetingFeeder)
     }
@@ -316,7 +352,12 @@ impl Quorum {
             return self.call_member(replica_index, |_| request.clone()).await;
         }
         // Callers repeat a failed feed, and each attempt makes every replica open each envelope.
-        if self.lock_observations(replica_index).has_failed_repair {
+        // A request that will probably be refused for lack of memory is kept short too.
+        let may_fail = {
+            let observed = self.lock_observations(replica_index);
+            observed.has_failed_repair || observed.lacks_memory
+        };
+        if may_fail {
             batches.truncate(1);
         }
         let mut batches = self
@@ -334,7 +375,12 @@ impl Quorum {
                     .await
             }
             result => {
-                self.lock_observations(replica_index).has_failed_repair &= result.is_err();
+                let mut observed = self.lock_observations(replica_index);
+                observed.has_failed_repair &= result.is_err();
+                observed.lacks_memory = matches!(
+                    result,
+                    Err(ReplicaError::Refused(Refusal::AccumulatorsFull))
+                );
                 result
             }
         }

@@ -1,13 +1,17 @@
 //! Carries the calls of a [`Proposer`], and gives it a clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use onesum_enclave::message::{Refusal, Request};
 use onesum_log::{self as log, Call, Command, Proposer, Response, VerifiedState};
-use onesum_protocol::{Hashable, generate_secret};
+use onesum_protocol::{Hashable, TaskId, generate_secret};
+use onesum_runtime::record_progress;
+use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
 
 use crate::feed::ClosedRound;
@@ -35,6 +39,27 @@ const SLOW_VOTE_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) enum Step<T> {
     Propose(Command),
     Done(T),
+}
+
+/// The replicas that vote in one decision although their disks may have been reverted. They are so few that
+/// the other voters include a member of every earlier quorum.
+struct UnconfirmedVoters {
+    indexes: Mutex<BTreeSet<u8>>,
+    max_count: usize,
+}
+
+impl UnconfirmedVoters {
+    fn new(max_count: usize) -> Self {
+        let indexes = Mutex::default();
+        Self { indexes, max_count }
+    }
+
+    /// Returns whether the replica may vote.
+    fn try_add(&self, replica_index: u8) -> bool {
+        let mut indexes = self.indexes.lock();
+        indexes.contains(&replica_index)
+            || (indexes.len() < self.max_count && indexes.insert(replica_index))
+    }
 }
 
 impl Quorum {
@@ -74,7 +99,7 @@ impl Quorum {
         command: Command,
         closed_round: Option<&ClosedRound<'_>>,
     ) -> Result<VerifiedState, QuorumError> {
-        let mut last_decided = self.0.decision_lock.lock().await;
+        let mut last_decided = self.lock_decisions().await;
         // Other tasks' commands may have been decided meanwhile. Most leave this one valid.
         let is_later = |last: &VerifiedState| {
             last.state().is_later_than(state.state()) && self.keep_state(last.clone()).is_ok()
@@ -85,6 +110,7 @@ impl Quorum {
         };
         let spare_count = state.replica_set().spare_count();
         let mut proposer = Proposer::new(state, command);
+        let unconfirmed_voters = &UnconfirmedVoters::new(self.quorum_size() - self.peer_count());
         let mut pending = FuturesUnordered::new();
         // By replica index: the number of its latest call, and that call's error.
         let (mut call_numbers, mut failures) = (BTreeMap::new(), BTreeMap::new());
@@ -111,7 +137,9 @@ impl Quorum {
                     continue;
                 }
                 pending.push(async move {
-                    let result = self.send_proposer_call(&call, closed_round).await;
+                    let result = self
+                        .send_proposer_call(&call, closed_round, unconfirmed_voters)
+                        .await;
                     (call, number, result)
                 });
             }
@@ -164,6 +192,18 @@ impl Quorum {
         Err(QuorumError::from_failures(failures))
     }
 
+    /// Waiting behind other tasks' decisions counts as progress, or other nodes would repeat the caller's work.
+    async fn lock_decisions(&self) -> MutexGuard<'_, Option<VerifiedState>> {
+        let (mut lock, mut states) = (pin!(self.0.decision_lock.lock()), self.subscribe_state());
+        loop {
+            tokio::select! {
+                biased;
+                guard = &mut lock => return guard,
+                _ = states.changed() => record_progress(),
+            }
+        }
+    }
+
     /// Competing proposers wait for different times, so that they do not split the votes again.
     fn draw_backoff(&self, ballot_count: u32) -> Duration {
         let unit = BACKOFF_UNIT + self.estimate_round_trip() / 64;
@@ -174,6 +214,7 @@ impl Quorum {
         &self,
         call: &Call,
         closed_round: Option<&ClosedRound<'_>>,
+        unconfirmed_voters: &UnconfirmedVoters,
     ) -> Result<Response, ReplicaError> {
         let replica_index = call.replica_index;
         if let Some(reply) = self.recall_adoption(call) {
@@ -190,7 +231,23 @@ impl Quorum {
         {
             return Err(ReplicaError::NotMember);
         }
-        let send_request = || self.send_request(replica_index, Request::Log(call.request.clone()));
+        let send_request = || async {
+            let (request, task_id) = (
+                Request::Log(call.request.clone()),
+                find_decided_task(&call.request),
+            );
+            match self
+                .send_call(replica_index, task_id, request.clone())
+                .await
+            {
+                Err(ReplicaError::Refused(Refusal::Unconfirmed))
+                    if unconfirmed_voters.try_add(replica_index) =>
+                {
+                    self.send_request(replica_index, request).await
+                }
+                result => result,
+            }
+        };
         let reply = match (send_request().await, closed_round) {
             (Err(ReplicaError::Refused(Refusal::NeedEntries(progress))), Some(closed_round)) => {
                 (self.feed_closed_round(replica_index, closed_round, Some(progress))).await?;
@@ -231,6 +288,18 @@ impl Quorum {
                 .get(usize::from(call.replica_index))?)?,
             acceptor: Box::default(),
         })
+    }
+}
+
+/// Returns the task for whose release or outcome `request` asks a vote.
+fn find_decided_task(request: &log::Request) -> Option<TaskId> {
+    let log::Request::CastVote { command, .. } = request else {
+        return None;
+    };
+    match command {
+        Command::Release { task_id, .. } => Some(*task_id),
+        Command::Outcome { outcome, .. } => Some(outcome.descriptor.task_id()),
+        _ => None,
     }
 }
 

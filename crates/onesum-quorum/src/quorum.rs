@@ -172,11 +172,22 @@ impl Quorum {
         replica_index: u8,
         request: Request,
     ) -> Result<Reply, ReplicaError> {
+        self.send_call(replica_index, None, request).await
+    }
+
+    /// Like [`Self::send_request`], but a replica that is unconfirmed in `confirmed_task` refuses.
+    pub(crate) async fn send_call(
+        &self,
+        replica_index: u8,
+        confirmed_task: Option<TaskId>,
+        request: Request,
+    ) -> Result<Reply, ReplicaError> {
         let connection = (self.0.connections.get(usize::from(replica_index)))
             .ok_or_else(|| LinkError(MISSING_LINK_MESSAGE.into()))?;
         let frame = Call {
             deployment_id: self.0.deployment_id,
             replica_index: Some(replica_index),
+            confirmed_task,
             request,
         }
         .to_bytes();

@@ -148,7 +148,7 @@ impl Quorum {
         let (release, _) = gather_matching(indexes.clone(), PAIR_SIZE, describe_release).await?;
         if state.state().tasks.len() > 1 {
             // A voter that is fed during the decision would delay those of all other tasks.
-            let feed_replica = |index| self.feed_closed_round(index, closed_round, None);
+            let feed_replica = |index| self.feed_when_memory_is_free(index, closed_round, None);
             let _vote_reports_failure =
                 gather_replies(indexes, round.quorum_size(), feed_replica).await;
         }
@@ -203,7 +203,7 @@ impl Quorum {
                 result => return result,
             },
         };
-        (self.feed_closed_round(replica_index, closed_round, progress)).await?;
+        (self.feed_when_memory_is_free(replica_index, closed_round, progress)).await?;
         send_request().await
     }
 }

@@ -1,12 +1,15 @@
-//! Runs file I/O and CPU-heavy work outside Tokio's worker threads, and shares remote calls among callers.
+//! Runs file I/O and CPU-heavy work outside Tokio's worker threads, shares remote calls among callers, and
+//! tracks the progress of long operations.
 //!
 //! Code that the deterministic simulation runs must use [`run_blocking`], not `spawn_blocking`:
 //! a result from another thread arrives in an order that the seed does not determine.
 
+mod progress;
 mod shared_call;
 
 use tokio::task::JoinError;
 
+pub use crate::progress::{measure_stall, record_progress, track_progress};
 pub use crate::shared_call::SharedCall;
 
 #[cfg(feature = "simulation")]

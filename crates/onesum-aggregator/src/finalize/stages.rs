@@ -22,7 +22,7 @@ use onesum_protocol::{
     AbortReason, Digest, Document, OpenedSum, Outcome, Round, RoundNumber, Verdict, open_sum,
 };
 use onesum_quorum::{Quorum, QuorumError, ReleasedSums, SharedMembers};
-use onesum_runtime::run_blocking;
+use onesum_runtime::{record_progress, run_blocking};
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, LedgerView, RoundLog};
 use onesum_storage::{BlobStore, Ledger};
@@ -35,7 +35,6 @@ use crate::announcements::Announcements;
 use crate::batches::BatchStore;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
-use crate::lease::record_progress;
 use crate::results::{Archive, store_refusals};
 
 /// After this time without a quorum for the final watermark, an attempt fails.

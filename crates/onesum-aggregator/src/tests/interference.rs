@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_runtime::record_progress;
 use onesum_state::ledger::Duty;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -14,7 +15,6 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, get_code, is_outcome_write};
-use crate::lease::record_progress;
 use crate::task_runtime::TaskRuntime;
 
 /// Waits until the leader has written the clock `write_count` more times, at least 0.5 s apart.

@@ -71,6 +71,8 @@ pub struct Call {
     pub deployment_id: Digest,
     /// The replica's index, unless any replica may answer.
     pub replica_index: Option<u8>,
+    /// A task in which the replica must have no [`TaskStatus::unconfirmed_start`], or else it refuses.
+    pub confirmed_task: Option<TaskId>,
     /// The request.
     pub request: Request,
 }
@@ -78,11 +80,11 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
 }
 
-/// The header, the deployment id, the replica index and the request's tag.
-type CallPrefix = ([u8; 5], Digest, Option<u8>, u8);
+/// The header, the deployment id, the replica index, the confirmed task and the request's tag.
+type CallPrefix = ([u8; 5], Digest, Option<u8>, Option<TaskId>, u8);
 
 /// Reads the task of an encoded [`CallKind::Job`], which is the first field of each such request.
 pub fn read_job_task(mut call: &[u8]) -> Option<TaskId> {
@@ -269,6 +271,7 @@ impl Request {
         let call = Call {
             deployment_id,
             replica_index: None,
+            confirmed_task: None,
             request: self.clone(),
         };
         call.to_bytes()
@@ -330,5 +333,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
 }

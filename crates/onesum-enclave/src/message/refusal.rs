@@ -73,6 +73,8 @@ pub enum Refusal {
         "other rounds take the memory for accumulators; a closed round gets it once those are released"
     )]
     AccumulatorsFull,
+    #[error("the replica's host has rebooted, and its state is not confirmed yet")]
+    Unconfirmed,
 }
 
 impl Refusal {

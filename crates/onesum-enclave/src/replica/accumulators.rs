@@ -1,9 +1,10 @@
 //! Which rounds have an accumulator. Any can be rebuilt, so all tasks share a bounded memory.
 //!
-//! An open round gets only free memory. A closed round also takes that of open rounds, and of closed
-//! rounds of tasks with higher ids. All replicas thus prefer the same closed rounds, so each of those
-//! reaches a quorum.
+//! An open round gets only free memory, and leaves some for closed rounds. A closed round waits for the
+//! release of other closed rounds, and then evicts the rounds that are cheapest to feed again. It prevails
+//! over closed rounds of tasks with higher ids at every replica, so that one of them reaches a quorum.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,7 +18,14 @@ use crate::workers::lock_mutex;
 /// jobs. Any single one is allowed, and takes at most 9.1 MB. See `journal/enclave-memory.md`.
 const MAX_WEIGHTED_BYTES: usize = 18_000_000;
 
-/// A closed round whose accumulator stays unused while one task is refused this often has stalled.
+/// What a new open round leaves free, for closed rounds and growing tables, if there are this many others.
+const HEADROOM_BYTES: usize = 4_000_000;
+const MIN_HEADROOM_ROUND_COUNT: usize = 4;
+
+/// A closed round evicts an open one with at most this many members without waiting.
+const MAX_CHEAP_MEMBER_COUNT: usize = 256;
+
+/// A closed round waits for this many refusals. One that is not fed during twice as many has stalled.
 const MAX_REFUSAL_COUNT: u8 = 16;
 
 pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
@@ -59,10 +67,20 @@ pub(super) struct AccumulatorCache(BTreeMap<RoundId, CacheEntry>);
 struct CacheEntry {
     accumulator: SharedAccumulator,
     memory_bytes: usize,
-    /// Whether the round is closed, and its sums have not been released since.
-    is_awaited: bool,
-    /// How often each task's closed round was refused since this one was last fed.
+    member_count: usize,
+    phase: Phase,
+    /// How often each task's closed round has been refused, unless this one is closed and was fed since.
     refusal_counts: BTreeMap<TaskId, u8>,
+}
+
+/// Earlier phases are evicted first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    Released,
+    #[default]
+    Open,
+    /// An aggregator waits for the round's sums.
+    Closed,
 }
 
 /// Frees the sums together with their reservation, although a job may still have a handle.
@@ -84,11 +102,11 @@ impl AccumulatorCache {
         self.0.values().map(|entry| entry.memory_bytes).sum()
     }
 
-    /// Lets the round's accumulator grow to `memory_bytes`, and returns a handle to it.
+    /// Lets the round's accumulator grow to `memory_bytes` for `member_count` members, and returns a handle to it.
     pub fn reserve_memory(
         &mut self,
         round_id: RoundId,
-        memory_bytes: usize,
+        (memory_bytes, member_count): (usize, usize),
         is_closed: bool,
     ) -> Result<SharedAccumulator, Refusal> {
         let reserved_bytes = self.0.get(&round_id).map_or(0, |entry| entry.memory_bytes);
@@ -101,17 +119,21 @@ impl AccumulatorCache {
             return Err(Refusal::AccumulatorsFull);
         };
         self.retain_rounds(|held_id| !evicted_ids.contains(&held_id));
+        for entry in self.0.values_mut().filter(|_| is_closed) {
+            entry.refusal_counts.remove(&round_id.0);
+        }
         let entry = self.0.entry(round_id).or_default();
-        entry.memory_bytes = memory_bytes;
-        entry.is_awaited |= is_closed;
-        entry.refusal_counts.clear();
+        (entry.memory_bytes, entry.member_count) = (memory_bytes, member_count);
+        if is_closed {
+            entry.phase = Phase::Closed;
+            entry.refusal_counts.clear();
+        }
         Ok(SharedAccumulator(Arc::clone(&entry.accumulator.0)))
     }
 
-    /// Records whether an aggregator waits for the round's sums.
-    pub fn set_awaited(&mut self, round_id: RoundId, is_awaited: bool) {
+    pub fn set_phase(&mut self, round_id: RoundId, phase: Phase) {
         if let Some(entry) = self.0.get_mut(&round_id) {
-            entry.is_awaited = is_awaited;
+            entry.phase = phase;
         }
     }
 
@@ -127,21 +149,31 @@ impl AccumulatorCache {
         is_closed: bool,
     ) -> Option<Vec<RoundId>> {
         let others = || self.0.iter().filter(|(held_id, _)| **held_id != round_id);
-        let may_evict = |(held_id, entry): &(&RoundId, &CacheEntry)| {
-            let has_stalled = entry.refusal_counts.get(&round_id.0) >= Some(&MAX_REFUSAL_COUNT);
-            is_closed && (!entry.is_awaited || **held_id > round_id || has_stalled)
+        let count_refusals = |entry: &CacheEntry| entry.refusal_counts.get(&round_id.0).copied();
+        let has_waited =
+            others().any(|(_, entry)| count_refusals(entry) >= Some(MAX_REFUSAL_COUNT));
+        let must_wait = !has_waited && others().any(|(_, entry)| entry.phase == Phase::Closed);
+        let may_evict = |(held_id, entry): &(&RoundId, &CacheEntry)| match entry.phase {
+            _ if !is_closed => false,
+            Phase::Released => true,
+            Phase::Open => !must_wait || entry.member_count <= MAX_CHEAP_MEMBER_COUNT,
+            Phase::Closed => {
+                (has_waited && **held_id > round_id)
+                    || count_refusals(entry) >= Some(2 * MAX_REFUSAL_COUNT)
+            }
         };
         let mut candidates = Vec::from_iter(others().filter(may_evict));
-        // The last goes first: an open round, and among those the one that frees the most.
-        candidates.sort_by_key(|(held_id, entry)| match entry.is_awaited {
-            true => (0, Some(**held_id)),
-            false => (entry.memory_bytes, None),
-        });
+        // The last goes first.
+        candidates.sort_by_key(|(_, entry)| Reverse((entry.phase, entry.member_count)));
+        let needs_headroom = !is_closed
+            && !self.0.contains_key(&round_id)
+            && self.0.len() >= MIN_HEADROOM_ROUND_COUNT;
+        let needed_bytes = memory_bytes + HEADROOM_BYTES * usize::from(needs_headroom);
         let fits_without = |evicted_ids: &[RoundId]| {
             let kept = others().filter(|(held_id, _)| !evicted_ids.contains(held_id));
             let sizes = kept.map(|(_, entry)| entry.memory_bytes);
             sizes.clone().max().is_none_or(|max_bytes| {
-                sizes.sum::<usize>() + memory_bytes + max_bytes.max(memory_bytes)
+                sizes.sum::<usize>() + needed_bytes + max_bytes.max(memory_bytes)
                     <= MAX_WEIGHTED_BYTES
             })
         };
@@ -162,8 +194,15 @@ mod tests {
     /// Three of these fit.
     const THIRD_BYTES: usize = MAX_WEIGHTED_BYTES / 4;
 
+    /// Reserves for 1,000 members for each unit of `task_byte`.
     fn reserve_third(cache: &mut AccumulatorCache, task_byte: u8, is_closed: bool) -> bool {
-        (cache.reserve_memory(to_round_id(task_byte), THIRD_BYTES, is_closed)).is_ok()
+        let size = (THIRD_BYTES, 1_000 * usize::from(task_byte));
+        (cache.reserve_memory(to_round_id(task_byte), size, is_closed)).is_ok()
+    }
+
+    /// Counts the refusals of a closed round before it gets its memory.
+    fn count_refusals(cache: &mut AccumulatorCache, task_byte: u8) -> Option<u8> {
+        (0..u8::MAX).find(|_| reserve_third(cache, task_byte, true))
     }
 
     fn to_round_id(task_byte: u8) -> RoundId {
@@ -175,46 +214,46 @@ mod tests {
     }
 
     #[test]
-    fn closed_round_evicts_open_ones_first_and_then_those_of_higher_ids() {
+    fn closed_round_waits_for_releases_and_then_evicts_the_fewest_members() {
         let mut cache = AccumulatorCache::default();
-        for (task_byte, is_closed, expected) in [
-            (1, false, &[1][..]),
-            (7, true, &[1, 7]),
-            (8, true, &[1, 7, 8]),
-            (2, false, &[1, 7, 8]),
-            (6, true, &[6, 7, 8]),
-            (9, true, &[6, 7, 8]),
-            (5, true, &[5, 6, 7]),
+        assert!(
+            [2, 3, 9]
+                .iter()
+                .all(|&task_byte| reserve_third(&mut cache, task_byte, false))
+        );
+        assert!(!reserve_third(&mut cache, 4, false));
+        for (task_byte, refusal_count, expected) in [
+            (8, 0, [3, 8, 9]),
+            (7, MAX_REFUSAL_COUNT, [7, 8, 9]),
+            (6, MAX_REFUSAL_COUNT, [6, 7, 8]),
+            (5, MAX_REFUSAL_COUNT, [5, 7, 8]),
         ] {
-            let is_reserved = reserve_third(&mut cache, task_byte, is_closed);
-            assert_eq!(
-                (is_reserved, &list_tasks(&cache)[..]),
-                (expected.contains(&task_byte), expected)
-            );
+            assert_eq!(count_refusals(&mut cache, task_byte), Some(refusal_count));
+            assert_eq!(list_tasks(&cache), expected);
         }
-        cache.set_awaited(to_round_id(5), false);
+        cache.set_phase(to_round_id(8), Phase::Released);
         assert!(reserve_third(&mut cache, 9, true));
-        assert_eq!(list_tasks(&cache), [6, 7, 9]);
+        assert_eq!(list_tasks(&cache), [5, 7, 9]);
     }
 
     #[test]
     fn stalled_round_yields_and_one_that_is_fed_does_not() {
         let mut cache = AccumulatorCache::default();
         assert!((1..=3).all(|task_byte| reserve_third(&mut cache, task_byte, true)));
-        for _ in 0..MAX_REFUSAL_COUNT {
+        for _ in 0..2 * MAX_REFUSAL_COUNT {
             assert!(!reserve_third(&mut cache, 9, true));
-            assert!(reserve_third(&mut cache, 2, true) && reserve_third(&mut cache, 3, true));
+            assert!(reserve_third(&mut cache, 1, true) && reserve_third(&mut cache, 3, true));
         }
         assert!(reserve_third(&mut cache, 9, true));
-        assert_eq!(list_tasks(&cache), [2, 3, 9]);
+        assert_eq!(list_tasks(&cache), [1, 3, 9]);
     }
 
     #[test]
     fn smaller_accumulators_get_more_memory_in_all() {
-        for (memory_bytes, expected_count) in [(6_000_000, 2), (300_000, 59)] {
+        for (memory_bytes, expected_count) in [(6_000_000, 2), (300_000, 45)] {
             let mut cache = AccumulatorCache::default();
             let reserve_memory = |&task_byte: &u8| {
-                (cache.reserve_memory(to_round_id(task_byte), memory_bytes, false)).is_ok()
+                (cache.reserve_memory(to_round_id(task_byte), (memory_bytes, 1), false)).is_ok()
             };
             assert_eq!((0..64).filter(reserve_memory).count(), expected_count);
         }
@@ -226,7 +265,7 @@ mod tests {
         let mut reserve_large = |task_byte, is_closed| {
             cache.reserve_memory(
                 to_round_id(task_byte),
-                MAX_WEIGHTED_BYTES / 3 + 1,
+                (MAX_WEIGHTED_BYTES / 3 + 1, 1_000),
                 is_closed,
             )
         };

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use onesum_crypto::CheckedSeeds;
+use onesum_crypto::{CheckedSeeds, RoundParameters};
 use onesum_protocol::{
     BatchSigner, DESCRIPTOR_LOOKAHEAD, MAX_BATCH_SIZE, MemberView, ModelDigest, Round, RoundKey,
-    RoundNumber, TaskId, UploadView,
+    RoundNumber, SeedOpener, TaskId, UploadView,
 };
 
 use super::{Answer, Replica, SeedHolder};
@@ -13,10 +13,8 @@ use crate::memory_budget::JobMemory;
 use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
 use crate::state::TaskRecord;
 
-/// Beside its request, a batch takes as much memory as this many polynomials modulo one prime, and this many
-/// proofs without and with their verification. See `journal/replica-throughput.md`.
-const WORKING_POLYNOMIAL_COUNT: usize = 24;
-const WORKING_PROOF_COUNTS: [usize; 2] = [2, 15];
+/// One for each task, and for the rounds that overlap with their successors.
+const MAX_ROUND_KEY_COUNT: usize = 96;
 
 impl Replica {
     /// Like [`Self::require_round`], but refuses an index that the round's seeds do not exclude.
@@ -35,14 +33,19 @@ impl Replica {
     }
 
     pub(super) fn derive_holder(
-        &self,
+        &mut self,
         task_id: TaskId,
         number: RoundNumber,
         model_digest: ModelDigest,
     ) -> Result<SeedHolder, Refusal> {
         let (round, record) = self.require_seed_round(task_id, number, DESCRIPTOR_LOOKAHEAD)?;
+        let round_key = (self.round_keys.get(&round.descriptor_digest()).cloned())
+            .unwrap_or_else(|| record.ratchet.derive_round_key(&round).into());
+        if self.round_keys.len() < MAX_ROUND_KEY_COUNT {
+            (self.round_keys).insert(round.descriptor_digest(), Arc::clone(&round_key));
+        }
         Ok(SeedHolder {
-            round_key: record.ratchet.derive_round_key(&round),
+            round_key,
             round: round.with_model(model_digest),
             replica_index: self.config.replica_index,
             cache: Arc::clone(&self.upload_cache),
@@ -57,11 +60,8 @@ impl Replica {
     ) -> Result<Answer, Refusal> {
         Refusal::check_count("uploads", uploads.len(), MAX_BATCH_SIZE)?;
         let parameters = holder.round.to_parameters();
-        let polynomial_bytes = parameters.layout().degree().coefficient_count() * size_of::<u32>();
-        let proof_count = WORKING_PROOF_COUNTS[usize::from(verifies_proofs)];
         let memory = JobMemory {
-            own_bytes: WORKING_POLYNOMIAL_COUNT * polynomial_bytes
-                + proof_count * parameters.proof_size(),
+            own_bytes: estimate_batch_memory(&parameters, verifies_proofs),
             checked_round: Some(parameters),
         };
         let link_digest = self.require_member()?.0.link_digest;
@@ -114,8 +114,14 @@ impl SeedHolder {
     pub(super) fn check_seeds(self, members: Vec<MemberView>) -> Result<Answer, Refusal> {
         Refusal::check_count("members", members.len(), MAX_APPEND_COUNT)?;
         Ok(Answer::from_job(JobMemory::default(), move || {
+            let opener = SeedOpener {
+                cache: &self.cache,
+                round: &self.round,
+                replica_index: self.replica_index,
+                round_key: &self.round_key,
+            };
             let unusable = (members.iter().zip(0..))
-                .filter_map(|(member, index)| self.open_seeds(member).is_none().then_some(index));
+                .filter_map(|(member, index)| opener.take_seeds(member).is_err().then_some(index));
             Ok(Reply::UnusableSeeds(unusable.collect()))
         }))
     }
@@ -123,4 +129,13 @@ impl SeedHolder {
     fn open_seeds(&self, member: &MemberView) -> Option<CheckedSeeds> {
         (member.open_seeds(&self.round, self.replica_index, &self.round_key)).ok()
     }
+}
+
+/// Estimates the memory of a batch beside its request. `journal/replica-throughput.md` has the measurements.
+fn estimate_batch_memory(parameters: &RoundParameters, verifies_proofs: bool) -> usize {
+    let (column_bytes, proof_count) = if verifies_proofs { (90, 18) } else { (48, 2) };
+    let (layout, proof_size) = (parameters.layout(), parameters.proof_size());
+    let ring_bytes = 64 * layout.degree().coefficient_count();
+    (ring_bytes + column_bytes * layout.values_per_run() + 2 * proof_size)
+        .max(proof_count * proof_size)
 }

@@ -97,7 +97,7 @@ impl Replica {
             DeviceTable::get_memory_size(member_count, task.parameters().max_clients as usize);
         let accumulator = (self.accumulators).reserve_memory(
             (task_id, round),
-            sums_bytes + table_bytes,
+            (sums_bytes + table_bytes, member_count),
             is_closed,
         )?;
         // Each thread expands one seed beside its sums. Then a growing table is copied, beside the total.

@@ -128,6 +128,7 @@ impl Replica {
 
     /// Creates, steps or erases the ratchets, after the log has adopted another state.
     fn follow_state(&mut self, previous_recovery_count: Option<u32>) {
+        self.round_keys.clear();
         let earlier_state = self.state.earlier_state.take();
         let Some(verified) = self.log.state().filter(|_| self.log.is_member()) else {
             return self.leave_log();

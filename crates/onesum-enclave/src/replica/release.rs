@@ -3,7 +3,7 @@
 use onesum_protocol::{AbortReason, MemberSet, Outcome, Release, RoundNumber, Task, TaskId};
 
 use super::Replica;
-use super::accumulators::{Accumulator, SharedAccumulator};
+use super::accumulators::{Accumulator, Phase, SharedAccumulator};
 use super::entries::get_progress;
 use crate::message::{Refusal, Reply};
 
@@ -15,7 +15,8 @@ impl Replica {
         members: MemberSet,
     ) -> Result<Reply, Refusal> {
         let round = self.require_seed_round(task_id, number, 1)?.0;
-        self.accumulators.set_awaited((task_id, number), true);
+        self.accumulators
+            .set_phase((task_id, number), Phase::Closed);
         let accumulator = self.accumulators.get((task_id, number));
         read_releasable(round.task(), accumulator, members, |sums| {
             Ok(Reply::Release {
@@ -41,7 +42,8 @@ impl Replica {
                 row_sums: sums.encode_row_sums(),
             })
         })?;
-        self.accumulators.set_awaited((task_id, number), false);
+        self.accumulators
+            .set_phase((task_id, number), Phase::Released);
         Ok(reply)
     }
 }

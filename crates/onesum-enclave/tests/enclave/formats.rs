@@ -320,6 +320,7 @@ fn list_calls() -> Vec<Call> {
         },
     ];
     let to_call = |request| Call {
+        confirmed_task: None,
         deployment_id: task_id.0,
         replica_index: None,
         request,
@@ -383,8 +384,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 9: ae982a42",
-            "enclave reply 9: ec2cdefa",
+            "enclave call 10: 4870959c",
+            "enclave reply 10: 9fd2c987",
             "host frame 5: dded6f58",
             "enclave frame 4: bbc76fcb"
         ]

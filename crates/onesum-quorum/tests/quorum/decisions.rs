@@ -404,3 +404,36 @@ fn lock_command(enclave: &TestReplicas, command: Command, vote_count: usize, hol
         send_log_request(replica, log::Request::HoldLock(lock.clone()));
     }
 }
+
+/// A reboot may come with a reverted disk, at any time after an aggregator has read the statuses.
+#[tokio::test(start_paused = true)]
+async fn a_round_is_decided_only_while_every_quorum_has_a_confirmed_replica() {
+    for (replica_count, rebooted_count, is_decided) in
+        [(4, 2, true), (4, 3, false), (6, 3, true), (6, 4, false)]
+    {
+        let (enclave, quorum, round) = start_round_with(replica_count).await;
+        (enclave.replicas[..rebooted_count].iter()).for_each(|replica| replica.reboot());
+        let result = quorum
+            .decide_outcome(&build_abort(&round, TooFewMembers, 0))
+            .await;
+        assert_eq!(result.is_ok(), is_decided, "{rebooted_count}: {result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reboot_of_every_replica_stops_both_the_release_and_the_outcome() {
+    for is_released in [false, true] {
+        let (enclave, quorum, round) = start_round().await;
+        let cohort = Cohort::new(&enclave, &round, 0..1_000);
+        if is_released {
+            cohort.release_sums(&quorum).await.unwrap();
+        }
+        wait_until_idle().await;
+        let state = enclave.replicas[0].read_state();
+        (enclave.replicas.iter()).for_each(|replica| replica.reboot());
+        assert_eq!(cohort.release_sums(&quorum).await.is_ok(), is_released);
+        let abort = build_abort(&round, StorageLost, 0);
+        assert!(quorum.decide_outcome(&abort).await.is_err());
+        assert_eq!(enclave.replicas[0].read_state(), state);
+    }
+}
