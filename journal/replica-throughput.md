@@ -38,7 +38,7 @@ A counting allocator gives the peak beside the request, with six seeds and a `ma
 | 2,000,000 | 3.3 | 4.7 | 4.7 |
 
 The first estimate, 36 proofs for a batch, had been fitted before the seed check became a batch check. With it and a budget of 33 MB, the launcher's `tests/memory.rs` peaked at 55.4 MB.
-With this table, 31 MB and one waiting request, it peaks at 48.2 MB on six workers.
+With this table, 31 MB and one waiting request, it peaked at 48.2 MB on six workers. Fifty tasks on separate machines reached 52.1 MB resident, so the budget is 30 MB.
 
 ## Decisions
 
@@ -51,6 +51,7 @@ With this table, 31 MB and one waiting request, it peaks at 48.2 MB on six worke
 | Merging concurrent requests | Not built | The enclave has no clock, and unsaturated replicas rarely hold two requests of one round |
 | Batch size | A batch fills during the wait for its commit, for up to 0.6 s | A whole commit interval: admission takes a gap of 1 s for an outage |
 | The size limit after a pause | It stays valid while large batches keep starting | Valid for 3 s: a burst at replicas that had just slowed down got batches of 32, and 7 of the 34 `overload` seeds missed their limit. That run also lacked the commit's start from the last byte. With both changes none does |
+| The size limit at saturation | At least 0.1 s of work, from the queue time that the launcher reports | The latency for each upload alone: one small batch behind other tasks' jobs pinned the limit at two, and fifty tasks of 20,000 values fell from 1,700 to 250 uploads a second on separate machines. The deterministic simulation reports no queue time, and its slow replicas take 89 ms for one upload, where this floor has no effect |
 | A batch that loses an upload | Replicas cache passed checks, and the remainder goes to the same signers | No cache: at 0.5% duplicates, batches of 17 would check 8% of the uploads twice, which is most of their gain |
 | The cached seeds | Encrypted under the round key | Plain, and erased at the outcome: a running job could insert some afterwards |
 | Feeds | After 32 new members, or with the next probe | After each commit: with fifty tasks a request had two or three members |

@@ -271,6 +271,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [raised-retention-answers-unavailable](raised-retention-answers-unavailable.md): The retention boundary moved back over deleted results
 - [ratchet-alert-is-blind-at-start](ratchet-alert-is-blind-at-start.md): A healthy first start exported the ratchet
 - [read-only-store-revives-expired-results](read-only-store-revives-expired-results.md): A read-only store brought every expired result back to the others
+- [reboot-during-a-decision](reboot-during-a-decision.md): Replicas whose hosts had just rebooted could decide a round
 - [reboot-wait-starves-check-in](reboot-wait-starves-check-in.md): The wait after a reboot starved devices that check in
 - [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (open)
 - [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch

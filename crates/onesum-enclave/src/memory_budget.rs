@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use onesum_crypto::{RoundParameters, SeedChecker};
 
-pub(crate) const MAX_TOTAL_BYTES: usize = 31_000_000;
+pub(crate) const MAX_TOTAL_BYTES: usize = 30_000_000;
 
 /// Seed checkers that no job uses are evicted while all together exceed either of these.
 const MAX_CHECKER_BYTES: usize = 18_000_000;

@@ -30,6 +30,13 @@ const MAX_SLOT_WAIT: Duration = Duration::from_millis(2_500);
 /// and none of its uploads has a verdict before the last.
 const TARGET_BATCH_LATENCY: Duration = Duration::from_millis(600);
 
+/// While replies mostly wait behind other tasks' jobs, a batch may always have this much work. Smaller ones would
+/// repeat their fixed cost, and so lengthen that queue.
+const QUEUED_BATCH_WORK: Duration = Duration::from_millis(100);
+
+/// Such a queue counts for this long. That spans several waits in it.
+const MAX_QUEUE_AGE: Duration = Duration::from_secs(3);
+
 /// An older reply says nothing about a burst that begins now.
 const MAX_REPLY_AGE: Duration = Duration::from_millis(200);
 
@@ -82,6 +89,8 @@ struct BalancerState {
     /// Its uploads, and the last time of it or of a large batch. Steady uploads keep it valid between
     /// two replies, so that they are not taken for a burst.
     proven_size: Option<(usize, Instant)>,
+    /// The uploads of [`QUEUED_BATCH_WORK`] by the last reply that mostly waited, and its time.
+    queued_size: Option<(usize, Instant)>,
     /// Rotates the choice among equally busy replicas.
     batch_count: usize,
     /// By replica index.
@@ -138,6 +147,7 @@ impl Balancer {
                 upload_latency: Duration::ZERO,
                 replied_at: None,
                 proven_size: None,
+                queued_size: None,
                 batch_count: 0,
                 replicas: vec![ReplicaLoad::default(); replica_count],
                 signed_batches: VecDeque::new(),
@@ -199,12 +209,23 @@ impl Balancer {
         }
     }
 
+    /// Takes the part of the same `latency` that the launcher reports as `queue_time`.
+    pub fn record_queue_time(&self, latency: Duration, queue_time: Duration, upload_count: usize) {
+        let work_time = latency.saturating_sub(queue_time);
+        if queue_time > work_time {
+            let size = (QUEUED_BATCH_WORK * upload_count as u32).div_duration_f64(work_time);
+            self.state.lock().queued_size = Some((size as usize, Instant::now()));
+        }
+    }
+
     /// The limit at most doubles with each reply, since a burst arrives before its first reply shows the replicas' speed.
     pub fn get_batch_limit(&self) -> usize {
         let state = self.state.lock();
         let upload_count = TARGET_BATCH_LATENCY.div_duration_f64(state.upload_latency) as usize;
         let doubled_size = 2 * state.get_proven_size();
-        upload_count.min(doubled_size).max(MIN_BATCH_LIMIT)
+        let queued_size = (state.queued_size).filter(|(_, time)| time.elapsed() <= MAX_QUEUE_AGE);
+        let min_size = queued_size.map_or(0, |(size, _)| size).max(MIN_BATCH_LIMIT);
+        upload_count.min(doubled_size).max(min_size)
     }
 
     pub fn record_signers(&self, batch: &CertifiedBatch) {

@@ -328,6 +328,8 @@ impl<'a> Certifier<'a> {
                     quorum.estimate_round_trip(),
                     indexes.len(),
                 );
+                let queue_time = quorum.lock_observations(replica_index).queue_time;
+                (quorum.0.balancer).record_queue_time(sent_at.elapsed(), queue_time, indexes.len());
             }
             Ok((answer, repair))
         };

@@ -60,6 +60,8 @@ pub(crate) struct Observations {
     pub is_working: Option<bool>,
     /// That of the last status request of a probe.
     pub round_trip: Duration,
+    /// That of the last job.
+    pub queue_time: Duration,
     /// When a working member last failed to give a round key.
     pub withheld_key_at: Option<Instant>,
     pub join_limiter: JoinLimiter,
@@ -95,6 +97,9 @@ impl Connection {
         };
         if reply.peak_memory_bytes.is_some() {
             self.observed.lock().peak_memory_bytes = reply.peak_memory_bytes;
+        }
+        if let Some(queue_time) = reply.queue_time {
+            self.observed.lock().queue_time = queue_time;
         }
         match decode_reply(&reply.frame)? {
             Reply::Refused(refusal) => Err(refusal.into()),

@@ -1,11 +1,12 @@
 //! Carries one encoded request to a replica and its encoded reply back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
-use onesum_enclave::message::{CALL_PATH, MAX_REPLY_BYTES, PEAK_MEMORY_HEADER};
+use onesum_enclave::message::{CALL_PATH, MAX_REPLY_BYTES, PEAK_MEMORY_HEADER, QUEUE_TIME_HEADER};
 use onesum_transport::{ClientTls, NodeClient, format_error_chain};
 use url::Url;
 
@@ -25,6 +26,8 @@ pub struct LinkReply {
     pub frame: Bytes,
     /// The enclave process's peak resident memory, if the host reports it.
     pub peak_memory_bytes: Option<u64>,
+    /// How long a job waited behind others before it entered the enclave, if the host reports it.
+    pub queue_time: Option<Duration>,
 }
 
 /// A replica could not be reached.
@@ -69,14 +72,15 @@ impl ReplicaLink for HttpLink {
         let response = (request.send().await)
             .and_then(reqwest::Response::error_for_status)
             .map_err(|error| LinkError(format_error_chain(&error)))?;
-        let peak_memory_bytes = (response.headers().get(PEAK_MEMORY_HEADER))
-            .and_then(|value| value.to_str().ok()?.parse().ok());
+        let [peak_memory_bytes, queue_micros] = [PEAK_MEMORY_HEADER, QUEUE_TIME_HEADER]
+            .map(|name| response.headers().get(name)?.to_str().ok()?.parse().ok());
         let body = Limited::new(reqwest::Body::from(response), MAX_REPLY_BYTES);
         let body =
             (body.collect().await).map_err(|error| LinkError(format_error_chain(&*error)))?;
         Ok(LinkReply {
             frame: body.to_bytes(),
             peak_memory_bytes,
+            queue_time: queue_micros.map(Duration::from_micros),
         })
     }
 }

@@ -125,6 +125,7 @@ impl ReplicaLink for DirectLink {
         Ok(LinkReply {
             frame: self.0.handle_frame(&request).unwrap().into(),
             peak_memory_bytes: None,
+            queue_time: None,
         })
     }
 }

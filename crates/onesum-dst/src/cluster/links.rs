@@ -246,6 +246,7 @@ impl ReplicaLink for EnclaveLink {
         Ok(LinkReply {
             frame: (result.flatten()).map_err(|error| LinkError(error.to_string()))?,
             peak_memory_bytes: None,
+            queue_time: None,
         })
     }
 }

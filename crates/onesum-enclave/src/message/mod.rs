@@ -28,6 +28,9 @@ pub const CALL_PATH: &str = "/v1/call";
 /// The response header in which the launcher reports the enclave's peak resident bytes.
 pub const PEAK_MEMORY_HEADER: &str = "onesum-peak-memory";
 
+/// The response header in which the launcher reports how many microseconds a job waited for its turn.
+pub const QUEUE_TIME_HEADER: &str = "onesum-queue-time";
+
 /// The most members in one request other than [`Request::SignBatch`].
 pub const MAX_APPEND_COUNT: usize = 256;
 

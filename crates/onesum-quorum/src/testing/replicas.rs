@@ -233,6 +233,7 @@ impl ReplicaLink for TestReplica {
                 .ok_or_else(|| LinkError("the replica is stopped".into()))?
                 .into(),
             peak_memory_bytes: None,
+            queue_time: None,
         })
     }
 }

@@ -227,6 +227,31 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
     }
 }
 
+/// A replica at which each call waits 300 ms behind other tasks' jobs, and then takes 10 ms.
+struct QueuedLink(Arc<dyn ReplicaLink>);
+
+#[async_trait]
+impl ReplicaLink for QueuedLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        let queue_time = Duration::from_millis(300);
+        sleep(queue_time + Duration::from_millis(10)).await;
+        let mut reply = self.0.send_request(request).await?;
+        reply.queue_time = Some(queue_time);
+        Ok(reply)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_of_other_tasks_does_not_shrink_batches() {
+    let (enclave, _, round) = start_round().await;
+    let links = enclave.to_links().into_iter();
+    let quorum = connect_links(&enclave, links.map(|link| Arc::new(QueuedLink(link)) as _));
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..1);
+    quorum.certify_batch(&round, &uploads).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(quorum.get_max_batch_size(round.task()), 10);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_remainder_of_a_batch_goes_to_its_earlier_signers() {
     let (enclave, quorum, round) = start_round().await;

@@ -157,6 +157,7 @@ pub fn build_link(
             Ok(LinkReply {
                 frame: reply.to_bytes().into(),
                 peak_memory_bytes: None,
+                queue_time: None,
             })
         }
     }
