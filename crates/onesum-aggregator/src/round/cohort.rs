@@ -173,6 +173,19 @@ impl Cohort {
         }
     }
 
+    /// Returns the record that frees the unused reservations of a round whose deadline a fault has moved past
+    /// `elapsed_ms`, if the current duration has none yet. Every reserved window must have ended.
+    pub fn build_quota_renewal(&self, elapsed_ms: u64) -> Option<Extension> {
+        let start_ms = elapsed_ms - elapsed_ms.checked_rem(self.duration_ms)?;
+        let is_due = start_ms >= self.duration_ms.max(self.extension.deadline_ms)
+            && self.grant_count > self.extension.grant_count
+            && self.is_underfilled();
+        is_due.then(|| Extension {
+            deadline_ms: start_ms + 1,
+            ..self.build_extension(start_ms)
+        })
+    }
+
     /// Returns the estimates after this round, which closes at `elapsed_ms`.
     pub fn measure_supply(&self, elapsed_ms: u64) -> Supply {
         // An extension has collected the requests of several durations.
@@ -255,6 +268,16 @@ impl Cohort {
             sample_count: 0,
             is_closing: false,
             supply: Supply::default(),
+        }
+    }
+
+    /// Returns this round after `grant_count` reservations, with the duration and extension of `clock`.
+    pub(super) fn with_grants(self, grant_count: u32, clock: &onesum_state::ledger::Clock) -> Self {
+        Self {
+            grant_count,
+            duration_ms: clock.duration_ms,
+            extension: clock.extension.unwrap_or_default(),
+            ..self
         }
     }
 }

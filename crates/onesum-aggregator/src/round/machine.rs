@@ -266,6 +266,13 @@ impl RoundMachine {
             return Some(ClockWrite::Update(clock));
         }
         let cohort = &observation.cohort;
+        if (observation.hold_ms..recorded_deadline_ms).contains(&elapsed_ms)
+            && let extension @ Some(_) = cohort.build_quota_renewal(elapsed_ms)
+            && observation.compute_deadline_ms(&Clock { extension, ..clock })
+                == recorded_deadline_ms
+        {
+            return Some(ClockWrite::Update(Clock { extension, ..clock }));
+        }
         let early_deadline_ms = elapsed_ms + compute_closing_time_ms(observation.upload_size);
         if cohort.has_reached_target()
             && !observation.must_stay_open

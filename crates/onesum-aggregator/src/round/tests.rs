@@ -22,6 +22,7 @@ struct Simulation {
     records: BTreeMap<String, NodeRecord>,
     round_duration: Duration,
     min_member_count: u32,
+    grant_count: u32,
     upload_size: usize,
     last_member_count: u32,
     /// The last round that has its model.
@@ -47,6 +48,7 @@ impl Simulation {
             records: BTreeMap::new(),
             round_duration,
             min_member_count: 1_000,
+            grant_count: 0,
             upload_size: 100_000,
             last_member_count: 0,
             last_model_round: RoundNumber(u64::MAX),
@@ -88,7 +90,8 @@ impl Simulation {
             nodes: &self.records,
             planned_durations: [None; 2],
             hold_ms: 0,
-            cohort: Cohort::without_plan(member_count, self.min_member_count),
+            cohort: Cohort::without_plan(member_count, self.min_member_count)
+                .with_grants(self.grant_count, &self.clock),
             upload_size: self.upload_size,
             last_member_count: self.last_member_count,
             must_stay_open: false,
@@ -413,6 +416,24 @@ fn an_interrupted_underfilled_round_is_extended_once() {
         simulation.run(15.0, 0..3, member_count);
         assert_eq!(simulation.close_seconds, [25.2]);
     }
+}
+
+#[test]
+fn a_round_that_a_loss_extends_replaces_its_unused_reservations_once() {
+    let mut simulation = Simulation::new(10);
+    simulation.grant_count = 1_100;
+    simulation.run(9.0, 0..3, 600);
+    simulation.run(5.0, 0..0, 600);
+    simulation.run(3.0, 0..3, 600);
+    simulation.grant_count = 1_500;
+    simulation.run(3.0, 0..3, 700);
+    let extension = simulation.clock.extension.unwrap();
+    assert_eq!(
+        (extension.grant_count, extension.member_count),
+        (1_100, 600)
+    );
+    simulation.run(9.0, 0..3, 700);
+    assert_eq!(simulation.close_seconds, [25.2]);
 }
 
 #[test]
