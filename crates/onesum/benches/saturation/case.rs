@@ -73,13 +73,14 @@ impl Case {
                 ..defaults
             },
             Self::Cpu => Settings {
-                dimension: 400_000,
+                dimension: 1_000_000,
+                median_uplink_mbit_s: 25.0,
                 saturating_phone_count: 130,
-                core_shares: Some((Role::Aggregator, &[0.2])),
+                core_shares: Some((Role::Aggregator, &[0.5])),
                 ..defaults
             },
             Self::Staging => Settings {
-                median_uplink_mbit_s: 2.0,
+                median_uplink_mbit_s: 0.8,
                 staging_memory_bytes: 48 << 20,
                 ..defaults
             },
@@ -88,7 +89,7 @@ impl Case {
                 ..defaults
             },
             Self::Storage => Settings {
-                link_bytes_per_second: 80e3,
+                link_bytes_per_second: 20e3,
                 ..defaults
             },
             Self::SlowNode | Self::SlowNodeHaproxy => Settings {

@@ -9,7 +9,7 @@
 //! round. A cluster with a slow node is offered a load that exceeds only that node's capacity, and a far
 //! aggregator the rate of a whole full-size round.
 //! Each round's timeline goes to standard error.
-//! A wrong sum ends the run. It needs `etcd` and `haproxy` on `PATH`, and about four cores.
+//! A wrong sum ends the run. It needs `etcd` and `haproxy` on `PATH`, and 8 cores, or 16 for `cpu`.
 
 mod case;
 #[path = "../../tests/support/delay.rs"]
@@ -86,7 +86,7 @@ impl Load {
     }
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();
     raise_open_file_limit();

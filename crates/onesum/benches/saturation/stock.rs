@@ -13,7 +13,6 @@ use tokio::time::sleep;
 
 const MAX_STOCK_BYTES: usize = 5 << 29;
 const MAX_STOCK_COUNT: usize = 1_500;
-const THREAD_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The upload of a new device, each of whose values is `value`.
@@ -40,7 +39,8 @@ impl Stock {
             is_closed: false.into(),
             max_wait: Mutex::default(),
         });
-        for _ in 0..THREAD_COUNT {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        for _ in 0..core_count.div_ceil(2) {
             let (stock, enroller, round) = (stock.clone(), enroller.clone(), round.clone());
             std::thread::spawn(move || {
                 while !stock.is_closed.load(Ordering::Relaxed) {
