@@ -12,7 +12,7 @@ use onesum_transport::BodyReader;
 use prometheus::Histogram;
 use tokio::time::{Instant, sleep_until};
 
-use super::admission::{Admission, WindowGuard};
+use super::admission::{Admission, ReplicaLoad, WindowGuard};
 use super::pending::PendingVerdicts;
 use super::staging::{StagedBody, Staging, StagingError};
 use super::validation::Validation;
@@ -312,7 +312,7 @@ impl Submissions {
             .compute_batching_interval(self.count_nodes(), self.quorum.estimate_batch_latency());
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
         let (losses, validation) = (Arc::clone(&self.losses), Arc::clone(&self.validation));
-        let admission = Arc::clone(&self.admission);
+        let (admission, quorum) = (Arc::clone(&self.admission), self.quorum.clone());
         let task = tokio::spawn(async move {
             let received_at = Instant::now();
             let checked = validation.validate_upload(&round, entry, body).await;
@@ -329,6 +329,10 @@ impl Submissions {
             if view.is_round_open(round.number()) {
                 let view_age = view.head().map(|head| head.read_at.elapsed());
                 admission.record_view_age(view_age.unwrap_or_default());
+                admission.record_replica_load(ReplicaLoad {
+                    batch_latency: quorum.estimate_batch_latency(),
+                    has_waiting_batch: quorum.count_waiting_batches() > 0,
+                });
                 window_guard.record_validation(min_duration);
             } else {
                 window_guard.abandon_upload();

@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use super::outage::MAX_VALIDATION_GAP;
 
-/// The queue that the limit aims at: a full batch at the replicas, and half of the next.
+/// The limit aims at this many uploads beside those in batches, so that the replicas never wait for one.
 const TARGET_QUEUE_LENGTH: usize = 48;
-/// Replicas that validate more within this time, besides their round trip, get that many.
-const TARGET_QUEUE_TIME: Duration = Duration::from_millis(50);
+/// Once the replicas are known to be saturated, this much wait shows that they still are.
+const MIN_STANDING_QUEUE_TIME: Duration = Duration::from_millis(50);
 
 /// Without a queue, the limit doubles after this many durations of an upload, and then ever faster.
 /// It must be several, since a higher limit lengthens the queue only after one.
@@ -45,8 +45,20 @@ pub(super) struct BacklogLimit {
     ended_count: usize,
     /// Of that, for each complete upload.
     arrivals_per_upload: MovingMean,
+    /// What a validation takes at idle replicas, with the wait for its batch.
+    min_seconds: MovingMean,
+    pub replica_load: ReplicaLoad,
     /// `None` unless validations have queued recently.
     saturation: Option<Saturation>,
+}
+
+/// What this node's batches meet at the replicas.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaLoad {
+    /// The usual time from the start of a batch to its certificate.
+    pub batch_latency: Duration,
+    /// Whether a batch waits to start. Without that, a slow validation is no queue.
+    pub has_waiting_batch: bool,
 }
 
 struct Saturation {
@@ -56,8 +68,6 @@ struct Saturation {
     queued_at: Instant,
     /// Whether no validation has ended since.
     is_queued: bool,
-    /// What a validation takes at idle replicas.
-    min_duration: Duration,
     /// When the admitted uploads would all have started, at the highest rate.
     paced_until: Instant,
 }
@@ -77,6 +87,11 @@ impl BacklogLimit {
             upload_seconds: MovingMean::default(),
             ended_count: 0,
             arrivals_per_upload: MovingMean::default(),
+            min_seconds: MovingMean::default(),
+            replica_load: ReplicaLoad {
+                batch_latency: Duration::ZERO,
+                has_waiting_batch: true,
+            },
             saturation: None,
         }
     }
@@ -86,11 +101,12 @@ impl BacklogLimit {
         let Some(saturation) = self.saturation.as_ref().filter(|one| self.is_current(one)) else {
             return true;
         };
-        // By Little's law, uploads complete at this rate if it times their duration are arriving.
+        // By Little's law, uploads complete at this rate if it times their duration are on their way.
         let rate = self.estimate_rate(saturation);
-        let queue_seconds = (saturation.min_duration + TARGET_QUEUE_TIME).as_secs_f64();
-        let limit = rate * self.upload_seconds.get_mean()
-            + (rate * queue_seconds).max(TARGET_QUEUE_LENGTH as f64);
+        let unqueued_seconds = self.upload_seconds.get_mean()
+            + self.min_seconds.get_mean()
+            + self.replica_load.batch_latency.as_secs_f64();
+        let limit = rate * unqueued_seconds + TARGET_QUEUE_LENGTH as f64;
         let burst_duration = self.compute_interval(saturation) * TARGET_QUEUE_LENGTH as u32;
         ((self.arriving.len() + queue_length) as f64) < limit
             && saturation.paced_until < Instant::now() + burst_duration
@@ -128,12 +144,16 @@ impl BacklogLimit {
     ) {
         let (now, value_count) = (Instant::now(), self.count_remembered_values());
         self.saturation = self.saturation.take().filter(|one| self.is_current(one));
+        (self.min_seconds).add_value(min_duration.as_secs_f64(), value_count);
+        let queue_time = match self.replica_load.has_waiting_batch {
+            true => queue_time.saturating_sub(self.replica_load.batch_latency),
+            false => Duration::ZERO,
+        };
         if queue_time > MIN_QUEUED_VALIDATION_TIME && queue_length > TARGET_QUEUE_LENGTH {
             self.saturation.get_or_insert(Saturation {
                 gap_seconds: MovingMean::default(),
                 queued_at: now,
                 is_queued: true,
-                min_duration,
                 paced_until: now,
             });
         }
@@ -146,9 +166,9 @@ impl BacklogLimit {
             (saturation.gap_seconds).add_value(gap.as_secs_f64(), value_count);
         }
         saturation.is_queued =
-            queue_time > TARGET_QUEUE_TIME && queue_length >= TARGET_QUEUE_LENGTH / 2;
+            queue_time > MIN_STANDING_QUEUE_TIME && queue_length >= TARGET_QUEUE_LENGTH / 2;
         if saturation.is_queued {
-            (saturation.queued_at, saturation.min_duration) = (now, min_duration);
+            saturation.queued_at = now;
         }
     }
 

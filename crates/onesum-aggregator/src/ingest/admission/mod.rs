@@ -16,6 +16,7 @@ use std::time::Duration;
 use onesum_protocol::{DeviceId, RoundNumber};
 use parking_lot::Mutex;
 
+pub(crate) use self::backlog::ReplicaLoad;
 use self::backlog::UploadId;
 use self::congestion::CongestionProbe;
 pub(crate) use self::congestion::Load;
@@ -90,6 +91,11 @@ impl Admission {
     /// the cause is more likely this node's link or CPU than an outage of the replicas.
     pub fn record_view_age(&self, view_age: Duration) {
         self.window.lock().record_view_age(view_age);
+    }
+
+    /// Takes the replicas' load, before a validation ends.
+    pub fn record_replica_load(&self, load: ReplicaLoad) {
+        self.window.lock().backlog.replica_load = load;
     }
 
     /// Returns when a device that is refused now, for any lack of room, should retry.

@@ -611,3 +611,26 @@ fn a_busy_runtime_of_requests_is_congestion() {
         assert_eq!(refusal, Some(Overload::Congestion));
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_validations_without_a_waiting_batch_do_not_hold_back_a_ramp() {
+    const VALIDATION_TIME: Duration = Duration::from_millis(500);
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    admission.record_replica_load(ReplicaLoad {
+        batch_latency: STEP,
+        has_waiting_batch: false,
+    });
+    let mut uploads = VecDeque::new();
+    for step_index in 0..1_000 {
+        for _ in 0..count_events(if step_index < 500 { 120.0 } else { 400.0 }, step_index) {
+            drop(admission.try_admit(DEVICE_ID, 0).unwrap());
+            uploads.push_back((Instant::now(), admission.track_verdict(STEP)));
+        }
+        advance(STEP).await;
+        while let Some((_, guard)) =
+            uploads.pop_front_if(|(time, _)| time.elapsed() >= VALIDATION_TIME)
+        {
+            guard.record_validation(STEP);
+        }
+    }
+}

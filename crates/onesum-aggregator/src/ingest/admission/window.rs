@@ -47,7 +47,7 @@ pub(super) struct Window {
     busy_time: Duration,
     validation_count: usize,
     outages: OutageTimer,
-    backlog: BacklogLimit,
+    pub backlog: BacklogLimit,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
