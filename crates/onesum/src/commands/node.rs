@@ -26,7 +26,9 @@ use tokio_util::sync::CancellationToken;
 use crate::{heap, runtime};
 
 /// File descriptors that clients' connections must leave for storage and for links to other nodes.
-const RESERVED_FILE_COUNT: u64 = 512;
+const MIN_RESERVED_FILE_COUNT: u64 = 512;
+/// Each busy task has its own calls to the replicas and the stores, so they also get this part of the limit.
+const RESERVED_FILE_DIVISOR: u64 = 4;
 
 /// The threads of an aggregator's background tasks, which mostly wait. Uploads and additions have their own.
 const BACKGROUND_THREAD_COUNT: usize = 2;
@@ -279,12 +281,28 @@ async fn serve_node<C, E: Into<anyhow::Error>>(
 /// Raises the open-file limit to its maximum, and lowers `max_connections` to fit within it.
 fn fit_open_file_limit(server: &mut ServerConfig) {
     let limit = raise_open_file_limit();
-    let available =
-        usize::try_from(limit - RESERVED_FILE_COUNT.min(limit / 2)).unwrap_or(usize::MAX);
+    let available = count_client_files(limit);
     if server.max_connections > available {
         tracing::warn!(
             "the open-file limit of {limit} lowers max_connections to {available}; raise the hard limit"
         );
         server.max_connections = available;
+    }
+}
+
+fn count_client_files(open_file_limit: u64) -> usize {
+    let reserved_count = (open_file_limit / RESERVED_FILE_DIVISOR)
+        .max(MIN_RESERVED_FILE_COUNT.min(open_file_limit / 2));
+    usize::try_from(open_file_limit - reserved_count).unwrap_or(usize::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_leave_a_quarter_of_the_descriptors_for_the_nodes_own_calls() {
+        let counts = [256, 1_024, 20_000].map(count_client_files);
+        assert_eq!(counts, [128, 512, 15_000]);
     }
 }
