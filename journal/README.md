@@ -30,7 +30,9 @@ Read these first. They explain most of the design.
 - [admission-window](admission-window.md): A window of verdicts, and a congestion probe
 - [admission](admission.md): Admission on a saturated link
 - [aggregator-parts](aggregator-parts.md): Splitting the aggregator into parts
+- [aggregator-profile](aggregator-profile.md): What an update costs an aggregator in upload format 3
 - [awaited-models](awaited-models.md): A round waits for its model
+- [backlog-limit](backlog-limit.md): A limit on the backlog, and a probe that sees the HTTP threads
 - [binding-defaults](binding-defaults.md): Unsafe defaults in the bindings
 - [bounded-weight](bounded-weight.md): Bounding a device's weight
 - [budget-refunds](budget-refunds.md): When a device refunds its privacy budget

@@ -15,7 +15,7 @@ saturated replicas kept uploads waiting for over 3 s. The benchmark had hidden a
 
 ## The backlog in the model
 
-Each cell is the share of the replicas' capacity and the p99 in seconds, from 80 to 180 s after the onset of five times that capacity. The last column is a first version, before the rule about waiting batches.
+Each cell is the share of the replicas' capacity and the p99 in seconds, from 80 to 180 s after the onset of five times that capacity. The figures are from before the rule about waiting batches.
 
 | Upload; validations a second; batch | Window alone | With the limit | And with pacing |
 |---|---|---|---|
@@ -28,7 +28,7 @@ Each cell is the share of the replicas' capacity and the p99 in seconds, from 80
 The limit engages only while a batch waits for the replicas. By latency alone, [longer batching](../spec/aggregator.md#an-upload) would look like a queue and hold back a healthy node.
 
 **No admission rule can recall an upload.** With 14 MB, the first wave after the onset still has a p99 of 11 s, and a fall of the capacity to an eighth costs at least 8 s. The former expected-failure test has
-uploads of 0.25 s, and passes with under 3 s; with batches of 32 it would take 3.5 s. Answering such uploads with `overloaded` would only rename their wait, and was not built.
+uploads of 0.25 s, and passes with under 3 s; with batches of 32 it would take 3.5 s. So a narrower known issue remains. Answering such uploads with `overloaded` would only rename their wait, and was not built.
 
 ## Real processes
 

@@ -43,6 +43,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
 - [check-in-overwrites-device-file](check-in-overwrites-device-file.md): `check-in --model` replaced the device file
 - [check-in-wait-ends-after-short-outage](check-in-wait-ends-after-short-outage.md): `check-in --wait --model` failed in a short outage at the download
+- [clients-take-all-descriptors](clients-take-all-descriptors.md): Clients took the descriptors of an aggregator's own calls
 - [clipping-erases-update](clipping-erases-update.md): Clipping turned a very large update into zeros
 - [close-before-ratchet](close-before-ratchet.md): Eight early closes stopped a task for good
 - [colluding-members-reveal-update](colluding-members-reveal-update.md): Colluding members, or a model of its own, reveal a device's update (open)
@@ -99,6 +100,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [etcd-member-missed-restore](etcd-member-missed-restore.md): An etcd member that missed a restore served its old data
 - [etcd-rejects-secondary-addresses](etcd-rejects-secondary-addresses.md): Hosts with a secondary address never started
 - [expired-round-hides-saved-update](expired-round-hides-saved-update.md): A saved update got the verdict of an unsaved one after its round expired
+- [extended-round-keeps-quota](extended-round-keeps-quota.md): A round that a fault extended granted no reservations
 - [failed-backup-hides-missing-rounds](failed-backup-hides-missing-rounds.md): After a failed backup, `restore` reported rounds that the backup did not hold
 - [failed-disk-keeps-checkpoint-listed](failed-disk-keeps-checkpoint-listed.md): A checkpoint on a failed disk counted as a copy
 - [failed-store-directory-blocks-start](failed-store-directory-blocks-start.md): No aggregator started while one store's mount had failed

@@ -634,3 +634,18 @@ async fn slow_validations_without_a_waiting_batch_do_not_hold_back_a_ramp() {
         }
     }
 }
+
+/// Known issue: Uploads that take seconds to send, and began before the replicas became saturated or
+/// much slower, can wait over 3 s for their receipts.
+/// Remedy: Give the replicas more CPU.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the first long uploads wait over 3 s")]
+async fn the_first_long_uploads_of_an_overload_get_their_receipts_within_3_seconds() {
+    let mut node = Node::with_large_uploads();
+    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
+    let totals = node.run(40).await;
+    assert!(
+        totals.p99_seconds <= 3.0,
+        "known issue: the first long uploads wait over 3 s: {totals:?}"
+    );
+}
