@@ -28,6 +28,7 @@ from vectors import (
     migrate_trust,
 )
 
+from onesum_verifier.links import decode_chain
 from onesum_verifier.trust import parse_trust
 
 Edit = Callable[[bytes], bytes]
@@ -174,6 +175,11 @@ def test_live_round(live: Inputs) -> None:
     live.assert_audit(0, "the sum includes the receipted update")
 
 
+def flip_link_vote(chain: bytes) -> bytes:
+    signature = decode_chain(chain).links[-1].replica_votes[-1][1]
+    return flip_bit(chain.index(signature) + 54)(chain)
+
+
 @pytest.mark.parametrize(
     ("name", "edit", "check"),
     [
@@ -181,7 +187,8 @@ def test_live_round(live: Inputs) -> None:
         ("bundle/result.bin", flip_bit(-8), "sum_digest"),
         ("bundle/result.bin", flip_bit(8), "sum_digest"),  # In the index.
         ("bundle/members.bin", lambda content: content[:-240], "list"),
-        ("bundle/epochs.bin", flip_bit(-10), "link_votes"),
+        ("bundle/epochs.bin", flip_bit(-10), "policy"),
+        ("bundle/epochs.bin", flip_link_vote, "link_votes"),
         ("bundle/outcome.bin", flip_bit(-10), "certificate"),
         ("bundle/outcome.bin", flip_bit(250), "certificate"),  # In row_sums_digest.
         ("trust.toml", lambda _: PROTOCOL["trust"].encode(), "link_previous"),

@@ -6,6 +6,11 @@ use onesum_tensors::{DecodeError, Schema, TaskMismatch, format_safetensors};
 
 use crate::support::Workspace;
 
+/// Earlier releases printed a mean without these fields.
+fn remove_empty_metrics(text: String) -> String {
+    (text.replace(", metrics: {}", "")).replace(", metric_standard_errors: {}", "")
+}
+
 #[test]
 fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
     let workspace = Workspace::new();
@@ -24,7 +29,7 @@ fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
         .decode_for_model(&sum, Some(1_000), ModelDigest::NONE)
         .unwrap();
     let expected = workspace.read_text("mean.txt");
-    assert_eq!(format!("{mean:?}\n").replace(", metrics: {}", ""), expected);
+    assert_eq!(remove_empty_metrics(format!("{mean:?}\n")), expected);
 
     workspace.expect_success(
         "verify bundle --trust task/trust.toml --schema schema.json --mean mean.safetensors \
@@ -71,8 +76,8 @@ fn a_schema_of_each_build_of_release_0_3_matches_its_task_and_decodes_the_same_m
         let mean = schema
             .decode_for_model(&sum, Some(1_001), ModelDigest::NONE)
             .unwrap();
-        let [actual, expected] = [format!("{mean:?}\n"), workspace.read_text("mean.txt")]
-            .map(|text| text.replace(", metrics: {}", ""));
+        let [actual, expected] =
+            [format!("{mean:?}\n"), workspace.read_text("mean.txt")].map(remove_empty_metrics);
         assert_eq!(actual, expected);
 
         let rebuilt = Schema::new(schema.parameters().clone()).unwrap();
