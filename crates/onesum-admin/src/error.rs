@@ -155,7 +155,7 @@ pub enum AdminError {
     )]
     Halted,
     #[error(
-        "the enclave replicas serve the ledger {actual}, not {expected}; if this is a drill, give it its own `enclave_urls`"
+        "the enclave replicas serve the ledger {actual}, not {expected}; if this is a restore test, give it its own `enclave_urls`"
     )]
     OtherReplacedLedger {
         expected: LedgerId,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use onesum_protocol::RoundNumber;
 use onesum_state::StateError;
-use onesum_state::ledger::{Clock, Head, compute_duration_after_close, run_transaction};
+use onesum_state::ledger::{Head, RoundTimerRecord, compute_duration_after_close, run_transaction};
 use onesum_storage::CommitStatus;
 
 use crate::VerifiedLedger;
@@ -23,7 +23,7 @@ impl VerifiedLedger<'_> {
             if round > open_round {
                 return Err(AdminError::NotOpened { round, open_round });
             }
-            let clock = Clock::start(compute_duration_after_close(
+            let clock = RoundTimerRecord::start(compute_duration_after_close(
                 &head,
                 head.get_round_duration(),
             ));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use onesum_quorum::Quorum;
-use onesum_state::ledger::{Clock, Head, LedgerView};
+use onesum_state::ledger::{Head, LedgerView, RoundTimerRecord};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{Ledger, Transaction};
 
@@ -51,7 +51,13 @@ impl RetirementFollower {
         }
         // No trainer may remain to give the open round its model.
         let round = head.open_round();
-        (!head.is_after_end(round) && head.resolve_model(round, self.has_models).is_none())
-            .then(|| head.build_close(round.next(), Clock::start(head.get_round_duration())))
+        (!head.is_after_end(round) && head.resolve_model(round, self.has_models).is_none()).then(
+            || {
+                head.build_close(
+                    round.next(),
+                    RoundTimerRecord::start(head.get_round_duration()),
+                )
+            },
+        )
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::{RoundNumber, Trust};
 use onesum_state::error::Result;
-use onesum_state::ledger::{Clock, Head, LedgerTrust};
+use onesum_state::ledger::{Head, LedgerTrust, RoundTimerRecord};
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::round::get_deadline_ms;
@@ -60,7 +60,7 @@ impl RoundControl {
             let Some(elapsed_ms) = compute_elapsed_ms(&head) else {
                 return Ok(());
             };
-            let update = head.build_clock_update(Clock {
+            let update = head.build_clock_update(RoundTimerRecord {
                 elapsed_ms,
                 ..head.clock.value
             });

@@ -11,8 +11,8 @@ use onesum_protocol::{
 use onesum_quorum::LinkRequest;
 use onesum_state::StateError;
 use onesum_state::ledger::{
-    Clock, Head, LedgerTrust, Lineage, LineageV1, LineageV2, LinkRecord, Refusals, Retention,
-    RoundLog, RoundModel, Schedule, Versioned, decode_migrated, keys, migrate_decisions,
+    Head, LedgerTrust, Lineage, LineageV1, LineageV2, LinkRecord, Refusals, Retention, RoundLog,
+    RoundModel, RoundTimerRecord, Schedule, Versioned, decode_migrated, keys, migrate_decisions,
     put_migrated_start,
 };
 use onesum_storage::{ClusterMap, CommitStatus, Ledger, Record, StoreId, Transaction};
@@ -187,7 +187,7 @@ impl LedgerSnapshot {
             chain: self.task.to_chain(),
             pending: None,
         };
-        let clock = Clock::start(Duration::from_secs(map.task.round_seconds.into()));
+        let clock = RoundTimerRecord::start(Duration::from_secs(map.task.round_seconds.into()));
         let replace_record = |(key, value): (&str, Vec<u8>)| Record {
             key: key.to_owned(),
             value: value.into(),

@@ -6,8 +6,8 @@ use onesum_fuzz::decode_canonical;
 use onesum_migrate::formats::{BatchV1, BatchV2, RetentionV1};
 use onesum_protocol::Document;
 use onesum_state::ledger::{
-    Batch, Clock, CoveredPrefix, DecisionVersion, LeaseRecord, Lineage, LineageV1, LineageV2,
-    LinkRecord, NodeRecord, RangeRecord, Refusals, Retention, RoundModel, Schedule,
+    Batch, CoveredPrefix, DecisionVersion, LeaseRecord, Lineage, LineageV1, LineageV2, LinkRecord,
+    NodeRecord, RangeRecord, Refusals, Retention, RoundModel, RoundTimerRecord, Schedule,
     UnconfirmedStart,
 };
 
@@ -20,7 +20,7 @@ const FORMATS: [Format; 19] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, BatchV1>(),
     describe_format::<BatchV2, BatchV2>(),
-    describe_format::<Clock, Clock>(),
+    describe_format::<RoundTimerRecord, RoundTimerRecord>(),
     describe_format::<CoveredPrefix, CoveredPrefix>(),
     describe_format::<DecisionVersion, DecisionVersion>(),
     describe_format::<LeaseRecord, LeaseRecord>(),

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Certificate, DeviceId, Digest, Document, Outcome, RoundNumber, legacy};
-use onesum_state::ledger::{Baseline, CommandHistory, Decision, DecisionVersion, Decisions};
+use onesum_state::ledger::{
+    Baseline, CommandHistory, DecisionVersion, Decisions, RevocationRecord,
+};
 use onesum_storage::{BlobName, StoreId};
 
 use super::manifest::{BackupManifest, SavedRetention};
@@ -130,7 +132,7 @@ fn convert_version_2(old: BackupManifestV2, reinstated_devices: Vec<DeviceId>) -
         ..BackupManifest::new(task_digest)
     };
     for (device_ids, is_revoked) in [(reinstated_devices, false), (revoked_devices, true)] {
-        let decision = Decision {
+        let decision = RevocationRecord {
             version,
             is_revoked,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::{Certificate, Outcome};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
-use onesum_state::ledger::{Clock, Head, LedgerTrust, LedgerView};
+use onesum_state::ledger::{Head, LedgerTrust, LedgerView, RoundTimerRecord};
 use onesum_state::recovery::{HeldMarks, LedgerMarks, record_log_state};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_state::{LedgerMismatch, StateError};
@@ -238,7 +238,10 @@ impl Reconciler {
     /// which the view dropped while the plan was made.
     async fn apply_plan(&self, head: &Head, plan: &Progress, evidence: &Evidence) -> Result<()> {
         let mut transaction = if plan.open_round > head.open_round() {
-            head.build_close(plan.open_round, Clock::start(head.get_round_duration()))
+            head.build_close(
+                plan.open_round,
+                RoundTimerRecord::start(head.get_round_duration()),
+            )
         } else {
             head.require_open_round()
         };

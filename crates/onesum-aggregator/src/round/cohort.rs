@@ -272,7 +272,11 @@ impl Cohort {
     }
 
     /// Returns this round after `grant_count` reservations, with the duration and extension of `clock`.
-    pub(super) fn with_grants(self, grant_count: u32, clock: &onesum_state::ledger::Clock) -> Self {
+    pub(super) fn with_grants(
+        self,
+        grant_count: u32,
+        clock: &onesum_state::ledger::RoundTimerRecord,
+    ) -> Self {
         Self {
             grant_count,
             duration_ms: clock.duration_ms,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use onesum_state::ledger::Clock;
+use onesum_state::ledger::RoundTimerRecord;
 
 /// The largest part of a round's duration that has elapsed when it opens.
 const MAX_HEAD_START_DIVISOR: u64 = 5;
@@ -15,7 +15,7 @@ const MAX_HEAD_START_DIVISOR: u64 = 5;
 const MAX_LEAD_DIVISOR: u64 = 50;
 
 /// Returns the phase of the grid on which the round of `clock` opened, if it has never been paused.
-pub(super) fn compute_phase_ms(clock: &Clock, unix_time_ms: u64) -> u64 {
+pub(super) fn compute_phase_ms(clock: &RoundTimerRecord, unix_time_ms: u64) -> u64 {
     subtract_modulo(unix_time_ms, clock.elapsed_ms, clock.duration_ms)
 }
 
@@ -31,7 +31,11 @@ pub(super) fn compute_head_start_ms(phase_ms: u64, duration_ms: u64, unix_time_m
 
 /// Estimates how long a round of `duration` that follows that of `clock` takes uploads, if it opens at
 /// `unix_time_ms`. A round that has to wait for its model takes longer.
-pub(super) fn estimate_intake_time_ms(clock: &Clock, duration: Duration, unix_time_ms: u64) -> u64 {
+pub(super) fn estimate_intake_time_ms(
+    clock: &RoundTimerRecord,
+    duration: Duration,
+    unix_time_ms: u64,
+) -> u64 {
     let duration_ms = duration.as_millis() as u64;
     let phase_ms = (clock.grid_phase_ms).filter(|_| clock.duration_ms == duration_ms);
     duration_ms

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
-use onesum_state::ledger::Clock;
+use onesum_state::ledger::RoundTimerRecord;
 use tokio::time::Instant;
 
 /// A longer gap between two observations was a pause or an outage, and is not intake time.
@@ -62,7 +62,7 @@ impl IntakeTime {
         &mut self,
         time: ObservationTime,
         round: RoundNumber,
-        clock: &Clock,
+        clock: &RoundTimerRecord,
         is_taking_uploads: bool,
         is_paused: bool,
     ) -> bool {
@@ -136,7 +136,12 @@ impl IntakeTime {
     }
 
     /// Estimates the intake time at `now` of `round`, whose latest known record is `clock`.
-    pub fn estimate_elapsed_ms(&self, now: Instant, round: RoundNumber, clock: &Clock) -> u64 {
+    pub fn estimate_elapsed_ms(
+        &self,
+        now: Instant,
+        round: RoundNumber,
+        clock: &RoundTimerRecord,
+    ) -> u64 {
         if self.round != Some(round) {
             return clock.elapsed_ms;
         }
@@ -145,7 +150,12 @@ impl IntakeTime {
     }
 
     /// Like [`Self::estimate_elapsed_ms`], but assumes that other nodes count the time that this one does not.
-    pub fn estimate_max_elapsed_ms(&self, now: Instant, round: RoundNumber, clock: &Clock) -> u64 {
+    pub fn estimate_max_elapsed_ms(
+        &self,
+        now: Instant,
+        round: RoundNumber,
+        clock: &RoundTimerRecord,
+    ) -> u64 {
         let Some(bound) = self.upper_bound else {
             return clock.elapsed_ms;
         };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use onesum_state::ledger::{Clock, ProcessId};
+use onesum_state::ledger::{ProcessId, RoundTimerRecord};
 use tokio::time::Instant;
 
 /// The leader writes the clock this long after the poll that showed its last write: twice a second.
@@ -37,20 +37,20 @@ pub(super) enum LeaseState {
 #[derive(Default)]
 pub(super) struct LeaseObserver {
     /// The latest record, and when this process first read it.
-    last_change: Option<(Clock, Instant)>,
+    last_change: Option<(RoundTimerRecord, Instant)>,
     change_count: u64,
     /// The record in the view after this process's last write, and the end of that write.
-    last_write: Option<(Clock, Instant)>,
+    last_write: Option<(RoundTimerRecord, Instant)>,
 }
 
 impl LeaseObserver {
     /// Takes the clock record as it was at the end of a write, which is a poll before its observation.
-    pub fn observe_write(&mut self, now: Instant, clock: &Clock) {
+    pub fn observe_write(&mut self, now: Instant, clock: &RoundTimerRecord) {
         self.last_write = Some((*clock, now));
     }
 
     /// Returns the ticks between `clock`, which was the last observation, and a record computed at `now`.
-    pub fn count_ticks(&self, now: Instant, clock: &Clock) -> u64 {
+    pub fn count_ticks(&self, now: Instant, clock: &RoundTimerRecord) -> u64 {
         ([self.last_change, self.last_write].into_iter().flatten())
             .filter(|(seen, _)| seen == clock)
             .map(|(_, seen_at)| (now - seen_at).as_millis() as u64)
@@ -58,7 +58,12 @@ impl LeaseObserver {
     }
 
     /// Takes the clock record as `process` read it at `now`.
-    pub fn observe_clock(&mut self, now: Instant, process: ProcessId, clock: &Clock) -> LeaseState {
+    pub fn observe_clock(
+        &mut self,
+        now: Instant,
+        process: ProcessId,
+        clock: &RoundTimerRecord,
+    ) -> LeaseState {
         let has_changed = self
             .last_change
             .take_if(|(last, _)| last != clock)

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
-use onesum_state::ledger::{Clock, NodeRecord, ProcessId, compute_deadline_ms, find_last_loss_ms};
+use onesum_state::ledger::{
+    NodeRecord, ProcessId, RoundTimerRecord, compute_deadline_ms, find_last_loss_ms,
+};
 use tokio::time::Instant;
 
 use super::cohort::Cohort;
@@ -41,7 +43,7 @@ pub(super) struct Observation<'a> {
     /// This node's wall clock, which may be wrong.
     pub unix_time_ms: u64,
     pub round: RoundNumber,
-    pub clock: Clock,
+    pub clock: RoundTimerRecord,
     /// The task's duration of a round.
     pub round_duration: Duration,
     /// The durations in the trainer's plans of this round and of the next.
@@ -86,9 +88,9 @@ pub(super) struct Writes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ClockWrite {
     /// Replace the open round's clock.
-    Update(Clock),
+    Update(RoundTimerRecord),
     /// Close the round, and open the next one with this clock.
-    Close(Clock),
+    Close(RoundTimerRecord),
 }
 
 pub(super) struct RoundMachine {
@@ -123,7 +125,7 @@ impl RoundMachine {
     }
 
     /// Takes the clock that the view held when a write of this node had ended.
-    pub fn handle_commit(&mut self, now: Instant, clock: &Clock) {
+    pub fn handle_commit(&mut self, now: Instant, clock: &RoundTimerRecord) {
         self.lease.observe_write(now, clock);
     }
 
@@ -217,7 +219,7 @@ impl RoundMachine {
         };
 
         let tick_count = self.lease.count_ticks(observation.now, &observation.clock);
-        let mut clock = Clock {
+        let mut clock = RoundTimerRecord {
             elapsed_ms,
             leader: Some(self.process),
             tick_count: observation.clock.tick_count.wrapping_add(tick_count),
@@ -268,10 +270,10 @@ impl RoundMachine {
         let cohort = &observation.cohort;
         if (observation.hold_ms..recorded_deadline_ms).contains(&elapsed_ms)
             && let extension @ Some(_) = cohort.build_quota_renewal(elapsed_ms)
-            && observation.compute_deadline_ms(&Clock { extension, ..clock })
+            && observation.compute_deadline_ms(&RoundTimerRecord { extension, ..clock })
                 == recorded_deadline_ms
         {
-            return Some(ClockWrite::Update(Clock { extension, ..clock }));
+            return Some(ClockWrite::Update(RoundTimerRecord { extension, ..clock }));
         }
         let early_deadline_ms = elapsed_ms + compute_closing_time_ms(observation.upload_size);
         if cohort.has_reached_target()
@@ -298,9 +300,13 @@ impl RoundMachine {
     }
 
     /// Returns the clock of the round that opens when that of `clock` closes.
-    fn build_next_clock(&self, observation: &Observation, clock: &Clock) -> Clock {
+    fn build_next_clock(
+        &self,
+        observation: &Observation,
+        clock: &RoundTimerRecord,
+    ) -> RoundTimerRecord {
         let planned_duration = observation.planned_durations[1];
-        let next = Clock::start(planned_duration.unwrap_or(observation.round_duration));
+        let next = RoundTimerRecord::start(planned_duration.unwrap_or(observation.round_duration));
         let grid_phase_ms = (clock.grid_phase_ms).filter(|_| {
             next.duration_ms == clock.duration_ms
                 && clock.elapsed_ms >= clock.duration_ms
@@ -309,7 +315,7 @@ impl RoundMachine {
         let elapsed_ms = grid_phase_ms.map_or(0, |phase_ms| {
             compute_head_start_ms(phase_ms, next.duration_ms, observation.unix_time_ms)
         });
-        Clock {
+        RoundTimerRecord {
             elapsed_ms,
             grid_phase_ms,
             start_ms: clock.start_ms + clock.elapsed_ms - elapsed_ms,
@@ -323,7 +329,7 @@ impl RoundMachine {
 }
 
 impl Observation<'_> {
-    fn compute_deadline_ms(&self, clock: &Clock) -> u64 {
+    fn compute_deadline_ms(&self, clock: &RoundTimerRecord) -> u64 {
         compute_deadline_ms(self.round, clock, self.nodes.values(), self.upload_size)
             .max(self.hold_ms)
     }
@@ -336,7 +342,7 @@ impl Observation<'_> {
 
     /// A node that is gone for good must extend a round only once. So a missing flush counts if it
     /// is the round's first loss, or if the node flushed the round's previous deadline.
-    fn is_missing_flush_new(&self, clock: &Clock, deadline_ms: u64) -> bool {
+    fn is_missing_flush_new(&self, clock: &RoundTimerRecord, deadline_ms: u64) -> bool {
         let last_duration = deadline_ms.saturating_sub(clock.duration_ms)..deadline_ms;
         find_last_loss_ms(self.round, clock, self.nodes.values()).is_none()
             || (self.nodes.values().filter(|node| node.round == self.round))

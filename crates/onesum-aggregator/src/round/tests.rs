@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
-use onesum_state::ledger::{Clock, NodeRecord, ProcessId, RETURN_MS, compute_deadline_ms};
+use onesum_state::ledger::{
+    NodeRecord, ProcessId, RETURN_MS, RoundTimerRecord, compute_deadline_ms,
+};
 use rand::prelude::*;
 use tokio::time::Instant;
 
@@ -18,7 +20,7 @@ const POLL: Duration = Duration::from_millis(100);
 struct Simulation {
     start: Instant,
     now: Duration,
-    clock: Clock,
+    clock: RoundTimerRecord,
     records: BTreeMap<String, NodeRecord>,
     round_duration: Duration,
     min_member_count: u32,
@@ -44,7 +46,7 @@ impl Simulation {
         let mut simulation = Self {
             start: Instant::now(),
             now: Duration::ZERO,
-            clock: Clock::start(round_duration),
+            clock: RoundTimerRecord::start(round_duration),
             records: BTreeMap::new(),
             round_duration,
             min_member_count: 1_000,
@@ -586,12 +588,12 @@ fn the_deadline_is_bounded_and_grows_with_each_fact() {
             [(); 4].map(|()| Some(rng.random_range(0..1_500_000)).filter(|_| rng.random()));
         let compute = |[underfilled_ms, restart_ms, loss_ms, node_loss_ms]: [Option<u64>; 4]| {
             let underfilled_ms = underfilled_ms.unwrap_or(0);
-            let clock = Clock {
+            let clock = RoundTimerRecord {
                 duration_ms,
                 underfilled_ms,
                 restart_ms,
                 loss_ms,
-                ..Clock::default()
+                ..RoundTimerRecord::default()
             };
             let node = NodeRecord {
                 loss_ms: node_loss_ms,

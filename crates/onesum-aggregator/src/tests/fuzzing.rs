@@ -5,8 +5,9 @@ use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_state::ledger::{
-    Batch, BatchFile, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord,
-    LedgerTrust, NewMembers, NodeRecord, ProcessId, RoundLog, build_ledger_start, keys,
+    Batch, BatchFile, Checkpoint, CommandHistory, Decisions, Head, LeaseRecord, LedgerTrust,
+    NewMembers, NodeRecord, ProcessId, RevocationRecord, RoundLog, RoundTimerRecord,
+    build_ledger_start, keys,
 };
 use onesum_storage::testing::{MemoryLedger, build_map};
 use onesum_storage::{Ledger, Transaction};
@@ -57,11 +58,11 @@ fn mutated_documents_are_refused_or_round_trip() {
     let fixture = Fixture::new(1);
     fuzz_document(&build_batch(&fixture));
     fuzz_document(&NodeRecord::new(ROUND));
-    fuzz_document(&Clock::default());
+    fuzz_document(&RoundTimerRecord::default());
     fuzz_document(&LeaseRecord {
         holder: ProcessId(1),
     });
-    let decision = Decision {
+    let decision = RevocationRecord {
         version: Default::default(),
         is_revoked: true,
     };

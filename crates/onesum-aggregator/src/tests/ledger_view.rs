@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Document, RoundNumber};
-use onesum_state::ledger::{Clock, LedgerView, keys};
+use onesum_state::ledger::{LedgerView, RoundTimerRecord, keys};
 use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -68,7 +68,7 @@ async fn tick_clock(cluster: &Cluster) -> u64 {
     let tick_count = clock.tick_count + 1;
     let put = Transaction::new().put(
         keys::CLOCK,
-        Clock {
+        RoundTimerRecord {
             tick_count,
             ..clock
         }

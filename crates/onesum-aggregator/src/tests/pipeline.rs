@@ -10,7 +10,7 @@ use onesum_crypto::testing::Check;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Digest, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
 use onesum_quorum::testing::build_prefixes;
-use onesum_state::ledger::{Clock, CoveredPrefix, Extent};
+use onesum_state::ledger::{CoveredPrefix, Extent, RoundTimerRecord};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
 use tokio::time::Instant;
@@ -116,7 +116,7 @@ fn is_coverage_write(call: &Call) -> bool {
 async fn start_pair(cluster: &Cluster) -> [TestCommitter; 2] {
     let leader = TestCommitter::start(cluster).await;
     let head = cluster.read_head().await;
-    let clock = Clock {
+    let clock = RoundTimerRecord {
         leader: Some(leader.node.build_publisher().process),
         ..head.clock.value
     };

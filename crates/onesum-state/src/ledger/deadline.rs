@@ -8,7 +8,7 @@ use std::time::Duration;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 
 use super::head::Head;
-use super::records::{Clock, NodeRecord};
+use super::records::{NodeRecord, RoundTimerRecord};
 
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
 pub const RETURN_MS: u64 = 10_000;
@@ -56,7 +56,7 @@ pub fn compute_duration_after_close(head: &Head, round_duration: Duration) -> Du
 /// Its reservations can hold it open for longer.
 pub fn compute_deadline_ms<'a>(
     round: RoundNumber,
-    clock: &Clock,
+    clock: &RoundTimerRecord,
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
     upload_size: usize,
 ) -> u64 {
@@ -98,7 +98,7 @@ pub fn compute_deadline_ms<'a>(
 /// Returns the latest time at which any node may have lost uploads of `round`.
 pub fn find_last_loss_ms<'a>(
     round: RoundNumber,
-    clock: &Clock,
+    clock: &RoundTimerRecord,
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
 ) -> Option<u64> {
     (nodes.into_iter().filter(|node| node.round == round))

@@ -13,7 +13,7 @@ use onesum_storage::{
     CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
 };
 
-use super::decisions::{Baseline, Decision, DecisionVersion, Decisions};
+use super::decisions::{Baseline, DecisionVersion, Decisions, RevocationRecord};
 use super::head::{Head, require_unchanged};
 use super::keys;
 use super::records::Lineage;
@@ -46,7 +46,7 @@ pub async fn read_decisions(ledger: &dyn Ledger) -> Result<Decisions> {
             let version = Versioned::decode(&record)?.value;
             Ok((
                 device_id,
-                Decision {
+                RevocationRecord {
                     version,
                     is_revoked,
                 },
@@ -117,7 +117,7 @@ pub async fn write_command(
             clock.latest = choose_version(clock.latest);
         })
         .await?;
-        let decision = Decision {
+        let decision = RevocationRecord {
             version: clock.latest,
             is_revoked,
         };
@@ -189,7 +189,7 @@ pub async fn migrate_decisions(ledger: &dyn Ledger, head: &Head) -> Result<Optio
             // The recovery may have lost a later revocation, which a backup has.
             DecisionVersion::default()
         };
-        let decision = Decision {
+        let decision = RevocationRecord {
             version,
             is_revoked,
         };
@@ -245,7 +245,7 @@ fn require_clock(transaction: Transaction, version: Version) -> Transaction {
 /// Writes `decisions` until the condition of `require` fails. Returns how many it has not written.
 async fn write_decisions(
     ledger: &dyn Ledger,
-    mut decisions: impl ExactSizeIterator<Item = (DeviceId, Decision)>,
+    mut decisions: impl ExactSizeIterator<Item = (DeviceId, RevocationRecord)>,
     require: impl Fn(Transaction) -> Transaction,
 ) -> Result<usize> {
     while let remaining_count @ 1.. = decisions.len() {
@@ -260,7 +260,7 @@ async fn write_decisions(
 /// Moves as many `decisions` as fit into `transaction`, which has up to two conditions and operations.
 fn add_decisions(
     transaction: Transaction,
-    decisions: &mut impl Iterator<Item = (DeviceId, Decision)>,
+    decisions: &mut impl Iterator<Item = (DeviceId, RevocationRecord)>,
 ) -> Transaction {
     let mut transaction = transaction.put(keys::REVOCATIONS, Bytes::new());
     let (mut operation_count, mut shard_keys) = (3, BTreeSet::new());

@@ -80,14 +80,14 @@ impl DecisionVersion {
 
 /// The latest revocation or reinstatement of one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Decision {
+pub struct RevocationRecord {
     /// When the decision was made.
     pub version: DecisionVersion,
     /// `false` for a reinstatement.
     pub is_revoked: bool,
 }
 
-impl Decision {
+impl RevocationRecord {
     /// Returns the later one. If the versions are equal, or if the epochs and the sequences disagree,
     /// the result revokes the device if either does.
     fn merge(self, other: Self) -> Self {
@@ -120,7 +120,11 @@ pub struct Baseline {
 
 impl Baseline {
     /// Returns the reinstatement that superseded `decision`, given that the ledger lacks `device_id`.
-    fn infer_reinstatement(&self, device_id: DeviceId, decision: Decision) -> Option<Decision> {
+    fn infer_reinstatement(
+        &self,
+        device_id: DeviceId,
+        decision: RevocationRecord,
+    ) -> Option<RevocationRecord> {
         let DecisionVersion::Migrated { epoch, .. } = self.version else {
             return None;
         };
@@ -131,7 +135,7 @@ impl Baseline {
         };
         let is_superseded = (first..self.version).contains(&decision.version)
             && self.shards.contains(&device_id.0[0]);
-        is_superseded.then_some(Decision {
+        is_superseded.then_some(RevocationRecord {
             version: self.version,
             is_revoked: false,
         })
@@ -142,7 +146,7 @@ impl Baseline {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decisions {
     /// The latest decision about each device that has one.
-    pub devices: BTreeMap<DeviceId, Decision>,
+    pub devices: BTreeMap<DeviceId, RevocationRecord>,
     /// What the ledger of an earlier release showed at its migration.
     pub baseline: Option<Baseline>,
     /// What a backup of release 0.3 shows about the ledger that it is merged with. It is not kept, since

@@ -10,7 +10,7 @@ use super::head::{Head, delete_leases, put_schedule, require_unchanged};
 use super::keys;
 use super::links::{LedgerTrust, LinkRecord};
 use super::map::{get_round_duration, read_map};
-use super::records::{Clock, Schedule};
+use super::records::{RoundTimerRecord, Schedule};
 use super::settings::select_settings;
 use super::versioned::Versioned;
 use crate::error::Result;
@@ -24,7 +24,7 @@ pub fn build_ledger_start(
 ) -> Transaction {
     let start = (Transaction::new().require_absent(keys::SCHEDULE)).put(keys::MAP, map.encode());
     let schedule = build_schedule(task, task.parameters().first_round);
-    let clock = Clock::start(get_round_duration(map));
+    let clock = RoundTimerRecord::start(get_round_duration(map));
     put_links(put_schedule(start, schedule, clock), task, genesis)
 }
 
@@ -82,7 +82,8 @@ pub async fn open_later_task(
                 let settings = select_settings(&map, task.id(), Some(first_settings));
                 let start = (Transaction::new().require_absent(keys::SCHEDULE))
                     .put(keys::SETTINGS, first_settings.to_bytes());
-                let clock = Clock::start(Duration::from_secs(settings.round_seconds.into()));
+                let clock =
+                    RoundTimerRecord::start(Duration::from_secs(settings.round_seconds.into()));
                 // After a recovery, the next step begins the epoch, and archives the last outcome before it.
                 put_schedule(start, build_schedule(task, RoundNumber::FIRST), clock)
             }
@@ -117,7 +118,7 @@ impl Head {
                 .delete_prefix(keys::MODEL_PREFIX)
                 .delete_prefix(keys::NODE_PREFIX);
             let open_round = self.open_round().max(self.pending_round());
-            let clock = Clock {
+            let clock = RoundTimerRecord {
                 leader: None,
                 ..self.clock.value
             };
@@ -211,7 +212,7 @@ impl Head {
         put_schedule(
             delete_rounds(transaction.require_version(keys::SCHEDULE, self.schedule.version)),
             build_schedule(task, task.parameters().first_round),
-            Clock::start(self.get_round_duration()),
+            RoundTimerRecord::start(self.get_round_duration()),
         )
     }
 }

@@ -15,7 +15,7 @@ fn no_format_changes_without_its_version() {
     let actual = vec![
         fingerprint_layout::<Schedule>(),
         fingerprint_layout::<LinkRecord>(),
-        fingerprint_layout::<Clock>(),
+        fingerprint_layout::<RoundTimerRecord>(),
         fingerprint_layout::<NodeRecord>(),
         fingerprint_layout::<RangeRecord>(),
         fingerprint_layout::<Batch>(),

@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use super::keys;
 use super::links::{LedgerTrust, Links};
 use super::records::{
-    Clock, Duty, LastRound, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
+    Duty, LastRound, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, RoundTimerRecord,
+    Schedule,
 };
 use super::replica_records::UnconfirmedStart;
 use super::reservations::{PlanRecord, Reservations};
@@ -50,7 +51,7 @@ pub struct Head {
     /// The version of the latest change of a [`TaskRecord`](crate::catalogue::TaskRecord).
     pub catalogue_version: Option<Version>,
     /// The open round's clock, and its leader.
-    pub clock: Versioned<Clock>,
+    pub clock: Versioned<RoundTimerRecord>,
     /// The nodes that have recently taken uploads, by name.
     pub nodes: BTreeMap<String, NodeRecord>,
     /// The duties that have a record. The leader holds the others.
@@ -234,7 +235,7 @@ impl Head {
     }
 
     /// Builds the transaction that replaces the open round's clock, unless that has changed.
-    pub fn build_clock_update(&self, clock: Clock) -> Transaction {
+    pub fn build_clock_update(&self, clock: RoundTimerRecord) -> Transaction {
         (self.require_same_clock(self.require_open_round())).put(keys::CLOCK, clock.to_bytes())
     }
 
@@ -352,7 +353,7 @@ impl Head {
 
     /// Builds the transaction that closes every round before `open_round`. This one write is the
     /// deadline: it makes every later batch of those rounds fail. A retired task closes all its rounds.
-    pub fn build_close(&self, open_round: RoundNumber, mut clock: Clock) -> Transaction {
+    pub fn build_close(&self, open_round: RoundNumber, mut clock: RoundTimerRecord) -> Transaction {
         let open_round = (self.last_round).map_or(open_round, |last| open_round.max(last.next()));
         // Only the scheduler continues the clock itself.
         if clock.leader.is_none() {
@@ -440,7 +441,7 @@ pub(crate) fn delete_leases(transaction: Transaction) -> Transaction {
 pub(crate) fn put_schedule(
     transaction: Transaction,
     schedule: Schedule,
-    clock: Clock,
+    clock: RoundTimerRecord,
 ) -> Transaction {
     transaction
         .put(keys::SCHEDULE, schedule.to_bytes())

@@ -9,7 +9,7 @@
 //! | `head/catalogue` | empty | with every change under `catalogue/` |
 //! | `head/last-round` | `LastRound` | once the task is retired |
 //! | `head/settings` | `RoundSettings` | with the first schedule of a created task |
-//! | `head/clock` | `Clock` | twice a second by the leader |
+//! | `head/clock` | `RoundTimerRecord` | twice a second by the leader |
 //! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
 //! | `head/announcer`, `head/finalizer`, `head/maintainer` | `LeaseRecord` | once a second by a node whose duty takes longer than that |
 //! | `head/lineage` | `Lineage` | by `onesum revoke`, `onesum restore` and `onesum activate` |
@@ -60,7 +60,7 @@ pub const LOG_STATE: &str = "log-state";
 pub const HEAD_PREFIX: &str = "head/";
 /// The key of the [`Schedule`](super::Schedule).
 pub const SCHEDULE: &str = "head/schedule";
-/// The key of the open round's [`Clock`](super::Clock).
+/// The key of the open round's [`RoundTimerRecord`](super::RoundTimerRecord).
 pub const CLOCK: &str = "head/clock";
 pub(crate) const CATALOGUE_PREFIX: &str = "catalogue/";
 pub(crate) const CATALOGUE: &str = "head/catalogue";

@@ -41,7 +41,7 @@ pub use decision_records::{
     set_uncounted_merge, write_command,
 };
 pub use decisions::{
-    Baseline, CommandHistory, Decision, DecisionVersion, Decisions, hash_revoked_devices,
+    Baseline, CommandHistory, DecisionVersion, Decisions, RevocationRecord, hash_revoked_devices,
 };
 pub(crate) use epochs::build_halt;
 pub use epochs::{build_ledger_start, build_witness, open_later_task, put_migrated_start};
@@ -55,8 +55,8 @@ pub use links::{
 pub use map::read_map;
 pub use migration::{LineageV1, LineageV2, Refusals};
 pub use records::{
-    Batch, BatchFile, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord,
-    ProcessId, RangeRecord,
+    Batch, BatchFile, Checkpoint, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord, ProcessId,
+    RangeRecord, RoundTimerRecord,
 };
 pub use records::{Extension, LeaseRecord, RoundModel, Schedule, Supply};
 pub use replica_records::UnconfirmedStart;

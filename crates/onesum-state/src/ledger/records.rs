@@ -42,7 +42,7 @@ impl Document for Schedule {
 /// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake
 /// time: time since the round opened during which some aggregator could take uploads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Clock {
+pub struct RoundTimerRecord {
     /// The deadline without any extension.
     pub duration_ms: u64,
     /// The round's intake time so far.
@@ -73,7 +73,7 @@ pub struct Clock {
     pub supply: Supply,
 }
 
-impl Clock {
+impl RoundTimerRecord {
     /// Returns the clock of a round that is just opening, without a leader.
     pub fn start(duration: Duration) -> Self {
         Self {
@@ -103,13 +103,13 @@ pub struct Supply {
     pub completion_ppm: Option<u32>,
 }
 
-impl Document for Clock {
+impl Document for RoundTimerRecord {
     const NAME: &'static str = "clock record";
     const MAGIC: [u8; 4] = *b"1SLC";
     const VERSION: u8 = 4;
 }
 
-/// One node's facts about `round`, in the times of its [`Clock`].
+/// One node's facts about `round`, in the times of its [`RoundTimerRecord`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeRecord {
     /// The round that was open when the node wrote the record.

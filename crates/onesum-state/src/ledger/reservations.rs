@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Document, RoundPlan};
 
-use super::records::{Clock, ProcessId};
+use super::records::{ProcessId, RoundTimerRecord};
 
 /// The reservations of one round. A node grants one only after its share covers it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,7 +37,7 @@ pub struct ReservationShare {
 /// early, which shortens the wait for an offset, or late, which uses up a device's sleep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
-    /// In the intake time of all rounds: see [`Clock::start_ms`].
+    /// In the intake time of all rounds: see [`RoundTimerRecord::start_ms`].
     pub task_time_ms: u64,
     /// In the round's own intake time.
     pub round_time_ms: u64,
@@ -54,7 +54,7 @@ impl Hold {
     }
 
     /// Returns the earliest deadline of the round, once it has opened with `clock`.
-    pub fn compute_deadline_ms(self, clock: &Clock) -> u64 {
+    pub fn compute_deadline_ms(self, clock: &RoundTimerRecord) -> u64 {
         (self.task_time_ms.saturating_sub(clock.start_ms)).max(self.round_time_ms)
     }
 }

@@ -207,13 +207,17 @@ async fn recovery_refuses_while_running_replicas_do_not_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
+async fn aggregator_on_the_recovered_ledger_of_a_restore_test_moves_no_replica() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     stop_nodes(&mut service);
-    copy_contents(&service, "task", "drill");
-    service.workspace.expect_success("recover drill");
+    copy_contents(&service, "task", "restore_test");
+    service.workspace.expect_success("recover restore_test");
     // The confinement admits only paths within the deployment.
-    copy_contents(&service, "drill/storage/ledger", "task/storage/drill");
+    copy_contents(
+        &service,
+        "restore_test/storage/ledger",
+        "task/storage/restore_test",
+    );
     service.start_nodes().await;
     let (name, path) = (AGGREGATORS[0], "task/aggregator-0/config.toml");
     service.kill_nodes(&AGGREGATORS);
@@ -235,7 +239,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     };
     wait_for_value(fetch_epoch).await;
     let text = service.workspace.read_text(path);
-    (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
+    (service.workspace).write_file(path, text.replace("storage/ledger", "storage/restore_test"));
     service.cluster.start(name).unwrap();
     wait_until_unready(&service, 0, "another ledger").await;
     service.expect_operator_failure("close 1000000001", "replica");
@@ -505,13 +509,13 @@ async fn recovery_of_a_copy_leaves_a_store_outside_its_directory_to_the_original
     let read_label = |path: &str| service.workspace.read_text(&format!("{path}/_label"));
     let old_labels = ["task/storage/blobs-0", "disk"].map(read_label);
 
-    copy_contents(&service, "task", "drill");
-    let output = service.workspace.expect_success("recover drill");
+    copy_contents(&service, "task", "restore_test");
+    let output = service.workspace.expect_success("recover restore_test");
     assert_eq!(output.matches("onesum set-store").count(), 1, "{output}");
     assert!(
         output.contains("set-store store-2 --address blobs-2"),
         "{output}"
     );
-    assert_ne!(read_label("drill/storage/blobs-0"), old_labels[0]);
+    assert_ne!(read_label("restore_test/storage/blobs-0"), old_labels[0]);
     assert_eq!(["task/storage/blobs-0", "disk"].map(read_label), old_labels);
 }

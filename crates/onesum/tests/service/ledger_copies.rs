@@ -283,20 +283,25 @@ async fn no_process_on_a_recovered_file_copy_of_etcd_moves_a_replica() {
     let copy = start_etcd_copy(&mut service);
     stop_nodes(&mut service);
     let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![copy.url.clone()]);
-    copy_contents(&service, "task", "drill");
-    service.workspace.expect_success("recover drill --force");
-    let drill = Cluster::open(&service.workspace.resolve("drill"), get_program().as_ref());
-    let mut drill = drill.unwrap();
+    copy_contents(&service, "task", "restore_test");
+    service
+        .workspace
+        .expect_success("recover restore_test --force");
+    let restore_test = Cluster::open(
+        &service.workspace.resolve("restore_test"),
+        get_program().as_ref(),
+    );
+    let mut restore_test = restore_test.unwrap();
     for name in [
         &ENCLAVES[..],
         &["store-0", "store-1", "store-2", AGGREGATORS[0]],
     ]
     .concat()
     {
-        drill.start(name).unwrap();
+        restore_test.start(name).unwrap();
     }
-    drill.wait_until_ready(TIMEOUT).await.unwrap();
-    drop(drill);
+    restore_test.wait_until_ready(TIMEOUT).await.unwrap();
+    drop(restore_test);
     wait_for_foreign_replicas(&mut service).await;
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "onesum restore");

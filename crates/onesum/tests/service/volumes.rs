@@ -323,7 +323,7 @@ fn run_once_servers_answer(service: &Service, command: &str) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
-/// An etcd cluster with the same token and peer URLs has the same id, as in a drill on an isolated network.
+/// An etcd cluster with the same token and peer URLs has the same id, as in a restore test on an isolated network.
 async fn assert_bucket_joins_a_recovery_only_on_request(is_ledger_emptied: bool) {
     let mut service = Service::create(build_options(Backend::Cluster));
     let (_minio, address) = plan_bucket(&mut service);
