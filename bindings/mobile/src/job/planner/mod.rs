@@ -3,27 +3,24 @@
 //! The order is: enrol, find the task, end each upload, and then act on a fresh schedule. With a selection,
 //! that is to train or to upload. Without one, it is to check each finished round, and then to check in.
 
+mod participation;
+mod recovery;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use onesum_client::{CheckIn, FileError, ReplyTime, Schedule, Selection, draw_outage_pause};
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_client::{FileError, ReplyTime, Selection};
+use onesum_protocol::RoundNumber;
 
-use super::rounds::{
-    CHANGE_KIND, Cleanup, REPEATED_KIND, Stage, list_stages, write_marker, write_selection,
-};
+use super::rounds::{Cleanup, Stage, list_stages, write_selection};
 use super::state::StateFile;
-use super::training::Change;
 use super::{FailureCause, JobConfig, JobEvent, Training};
-use crate::check_in::{Progress, ScheduleReply};
+use crate::check_in::Progress;
 use crate::error::Result;
 use crate::operation::Operation;
 use crate::participant::get_task_id;
 use crate::tasks::check_name;
-use crate::{
-    HttpReply, HttpRequest, OnesumError, OpenRound, Participant, ParticipantConfig, Step, TaskInfo,
-    UploadStatus,
-};
+use crate::{HttpReply, HttpRequest, OnesumError, Participant, ParticipantConfig, Step, TaskInfo};
 
 /// The `max_failure_count` of a transfer on which an update depends, and of any other. They last for about
 /// five minutes and one minute. A later run tries again.
@@ -218,89 +215,6 @@ impl Planner {
         }
     }
 
-    /// Recovers from an error, or ends the run with it.
-    pub(super) fn resolve_result(&mut self, mut result: Result<Action>) -> Action {
-        // Each recovery deletes a round or sets a flag, so this loop ends.
-        loop {
-            match result {
-                Ok(action) => return action,
-                Err(error) => result = self.recover_from_error(error),
-            }
-        }
-    }
-
-    fn recover_from_error(&mut self, error: OnesumError) -> Result<Action> {
-        let cause = FailureCause::from(&error);
-        // An error of the recovery itself ends the run.
-        let activity = std::mem::replace(&mut self.activity, Activity::Planning);
-        match (activity, &error) {
-            (Activity::Planning, _) => {}
-            // The earlier credential may still be valid.
-            (Activity::Enrolment, _) if self.participant.get_device_id()?.is_some() => {
-                return Ok(Action::Report((&error).into()));
-            }
-            (Activity::Enrolment, _) => {}
-            (_, OnesumError::InvalidCredential(_)) if self.can_enroll() => {
-                return self.request_attestation();
-            }
-            (Activity::CheckIn(_) | Activity::Participation(_), _)
-                if cause == FailureCause::NoTask =>
-            {
-                self.task_status = TaskStatus::Ended(error);
-                return self.plan_action();
-            }
-            (Activity::CheckIn(_), _) => {}
-            (Activity::Participation(selection), _) => match error {
-                OnesumError::Unavailable(_)
-                | OnesumError::InvalidReply(_)
-                | OnesumError::Rollback(_)
-                | OnesumError::ModelPending(_)
-                | OnesumError::Storage(_) => {}
-                _ if cause == FailureCause::Unavailable => {
-                    return self.skip_round(selection.round, error.to_string());
-                }
-                _ => Cleanup::DeleteRound(selection.round).apply(&self.participant)?,
-            },
-            // The upload is deleted, and the stored change is prepared again.
-            (Activity::Upload(_), OnesumError::StaleRoundKeys(_)) if !self.has_prepared_again => {
-                self.has_prepared_again = true;
-                return self.plan_action();
-            }
-            (Activity::Upload(round), _) => {
-                let upload = self.participant.describe_upload(round)?;
-                if cause == FailureCause::NoTask
-                    || upload.is_none_or(|upload| upload.status != UploadStatus::Pending)
-                {
-                    return self.skip_round(round, error.to_string());
-                }
-            }
-            (
-                Activity::Check(round),
-                OnesumError::VerificationFailed(_) | OnesumError::ReceiptOmitted(_),
-            ) => {
-                let directory = self.participant.store.get_directory();
-                let event = JobEvent::CheckFailed {
-                    round: round.0,
-                    reason: error.to_string(),
-                    directory: directory.to_string_lossy().into_owned(),
-                };
-                return Ok(self.report_event(event, Cleanup::KeepAsEvidence(round)));
-            }
-            (
-                Activity::Check(round),
-                OnesumError::ResultExpired(_)
-                | OnesumError::UnknownTask(_)
-                | OnesumError::TaskRetired(_),
-            ) => return self.skip_round(round, format!("the result is unchecked: {error}")),
-            (Activity::Check(_), _) if matches!(self.task_status, TaskStatus::Open) => {
-                self.are_checks_deferred = true;
-                return Ok(Action::Report((&error).into()));
-            }
-            (Activity::Check(_), _) => {}
-        }
-        Ok(self.fail_run((&error).into(), cause))
-    }
-
     /// Continues after a step of the current transfer.
     fn follow_step(&mut self, step: Step) -> Result<Action> {
         match (step, self.activity) {
@@ -336,103 +250,6 @@ impl Planner {
             }
             _ => self.plan_action(),
         }
-    }
-
-    /// Checks a finished round, or else checks in.
-    fn start_round(&mut self, reply: ScheduleReply) -> Result<Action> {
-        let schedule = &reply.schedule;
-        for (round, stage) in list_stages(&self.participant)? {
-            if !matches!(stage, Stage::Unchecked) || self.are_checks_deferred {
-                continue;
-            }
-            if round < schedule.pending_round {
-                return self.start_check(round);
-            }
-            if self.joined_round == Some(round) {
-                return Ok(self.finish_run(schedule.draw_outcome_wait(round)));
-            }
-        }
-        // A scheduler starts a run late, so the upload must start within this one.
-        let max_upload_in = (self.limit.measure_remaining()).saturating_sub(self.limit.total / 10);
-        let check_in = self.participant.plan_check_in(&reply, max_upload_in)?;
-        if let CheckIn::Selected(selection) = check_in {
-            let task = self.participant.load_specs()?.task;
-            let schema = self.participant.load_round_schema(selection.round)?;
-            (self.participant.open_device()?)
-                .check_privacy_budget(task.for_round(selection.round), &schema)?;
-            self.set_activity(Activity::CheckIn(Some(selection)));
-        }
-        self.follow_step(self.participant.reserve_selection(reply.cursor, check_in)?)
-    }
-
-    /// Trains for `selection`, or else waits for its upload time.
-    fn continue_round(&mut self, selection: Selection, schedule: &Schedule) -> Result<Action> {
-        if schedule.open_round() > selection.round {
-            return Err(report_closed_round(selection.round));
-        }
-        if !(self.participant.store).contains(selection.round, CHANGE_KIND) {
-            return self.download_model(selection);
-        }
-        let upload_in = schedule.compute_upload_delay(&selection);
-        if upload_in > self.limit.measure_remaining() {
-            return Ok(self.finish_run(upload_in.saturating_sub(self.limit.total / 4)));
-        }
-        let wait = schedule.plan_upload_wait(&selection);
-        match wait.is_last {
-            true => self.start_transfer(Operation::FindRound, wait.delay),
-            false => self.request_schedule(wait.delay),
-        }
-    }
-
-    fn download_model(&mut self, selection: Selection) -> Result<Action> {
-        let (round, digest) = (selection.round, selection.announced_model);
-        match digest {
-            ModelDigest::NONE => self.start_training(round, None),
-            _ => self.start_transfer(Operation::Model { round, digest }, Duration::ZERO),
-        }
-    }
-
-    fn start_training(
-        &mut self,
-        round: RoundNumber,
-        model: Option<crate::ModelFile>,
-    ) -> Result<Action> {
-        self.has_trained = true;
-        let training = Training::begin(&self.participant, round, model)?;
-        Ok(Action::Train(training.into()))
-    }
-
-    fn start_upload(&mut self, selection: Selection, open: &OpenRound) -> Result<Action> {
-        let (participant, round) = (&self.participant, selection.round);
-        if open.get_number() > round.0 {
-            return Err(report_closed_round(round));
-        }
-        // The round has been postponed, or is about to be either extended or closed.
-        if open.get_number() < round.0 || open.get_remaining_time().is_zero() {
-            return self.request_schedule(draw_outage_pause());
-        }
-        let Some(change) = Change::load(participant, round)? else {
-            participant.store.delete(round, CHANGE_KIND)?;
-            return self.plan_action();
-        };
-        let prepare = |is_repeated| {
-            let update = change.encode_update(participant, round, is_repeated)?;
-            participant.prepare_update(open, &update, Some(change.get_training_token()))
-        };
-        let step = match prepare(participant.store.contains(round, REPEATED_KIND)) {
-            // Absence from the round would reveal the repetition. With noise, the client does this by itself.
-            Err(OnesumError::UpdateReused(_)) => {
-                write_marker(participant, round, REPEATED_KIND)?;
-                prepare(true)?
-            }
-            // The announced deadline has passed during the encoding.
-            Err(OnesumError::NotSelected(_)) if open.get_remaining_time().is_zero() => {
-                return self.request_schedule(draw_outage_pause());
-            }
-            step => step?,
-        };
-        self.set_activity(Activity::Upload(round));
-        self.follow_step(step)
     }
 
     fn start_check(&mut self, round: RoundNumber) -> Result<Action> {
@@ -546,8 +363,4 @@ impl Planner {
         let backoff = self.state.update_state(|state| state.record_failure(cause));
         Action::Finish(Some(event), backoff)
     }
-}
-
-fn report_closed_round(round: RoundNumber) -> OnesumError {
-    OnesumError::RoundClosed(format!("round {round} has closed before the upload"))
 }

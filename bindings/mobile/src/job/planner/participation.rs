@@ -1,0 +1,125 @@
+//! The steps of one round, from a fresh schedule to the prepared upload.
+
+use std::time::Duration;
+
+use onesum_client::{CheckIn, Schedule, Selection, draw_outage_pause};
+use onesum_protocol::{ModelDigest, RoundNumber};
+
+use super::{Action, Activity, Planner};
+use crate::check_in::ScheduleReply;
+use crate::error::Result;
+use crate::job::rounds::{CHANGE_KIND, REPEATED_KIND, Stage, list_stages, write_marker};
+use crate::job::training::Change;
+use crate::operation::Operation;
+use crate::{ModelFile, OnesumError, OpenRound, Training};
+
+impl Planner {
+    /// Checks a finished round, or else checks in.
+    pub(super) fn start_round(&mut self, reply: ScheduleReply) -> Result<Action> {
+        let schedule = &reply.schedule;
+        for (round, stage) in list_stages(&self.participant)? {
+            if !matches!(stage, Stage::Unchecked) || self.are_checks_deferred {
+                continue;
+            }
+            if round < schedule.pending_round {
+                return self.start_check(round);
+            }
+            if self.joined_round == Some(round) {
+                return Ok(self.finish_run(schedule.draw_outcome_wait(round)));
+            }
+        }
+        // A scheduler starts a run late, so the upload must start within this one.
+        let max_upload_in = (self.limit.measure_remaining()).saturating_sub(self.limit.total / 10);
+        let check_in = self.participant.plan_check_in(&reply, max_upload_in)?;
+        if let CheckIn::Selected(selection) = check_in {
+            let task = self.participant.load_specs()?.task;
+            let schema = self.participant.load_round_schema(selection.round)?;
+            (self.participant.open_device()?)
+                .check_privacy_budget(task.for_round(selection.round), &schema)?;
+            self.set_activity(Activity::CheckIn(Some(selection)));
+        }
+        self.follow_step(self.participant.reserve_selection(reply.cursor, check_in)?)
+    }
+
+    /// Trains for `selection`, or else waits for its upload time.
+    pub(super) fn continue_round(
+        &mut self,
+        selection: Selection,
+        schedule: &Schedule,
+    ) -> Result<Action> {
+        if schedule.open_round() > selection.round {
+            return Err(report_closed_round(selection.round));
+        }
+        if !(self.participant.store).contains(selection.round, CHANGE_KIND) {
+            return self.download_model(selection);
+        }
+        let upload_in = schedule.compute_upload_delay(&selection);
+        if upload_in > self.limit.measure_remaining() {
+            return Ok(self.finish_run(upload_in.saturating_sub(self.limit.total / 4)));
+        }
+        let wait = schedule.plan_upload_wait(&selection);
+        match wait.is_last {
+            true => self.start_transfer(Operation::FindRound, wait.delay),
+            false => self.request_schedule(wait.delay),
+        }
+    }
+
+    pub(super) fn download_model(&mut self, selection: Selection) -> Result<Action> {
+        let (round, digest) = (selection.round, selection.announced_model);
+        match digest {
+            ModelDigest::NONE => self.start_training(round, None),
+            _ => self.start_transfer(Operation::Model { round, digest }, Duration::ZERO),
+        }
+    }
+
+    pub(super) fn start_training(
+        &mut self,
+        round: RoundNumber,
+        model: Option<ModelFile>,
+    ) -> Result<Action> {
+        self.has_trained = true;
+        let training = Training::begin(&self.participant, round, model)?;
+        Ok(Action::Train(training.into()))
+    }
+
+    pub(super) fn start_upload(
+        &mut self,
+        selection: Selection,
+        open: &OpenRound,
+    ) -> Result<Action> {
+        let (participant, round) = (&self.participant, selection.round);
+        if open.get_number() > round.0 {
+            return Err(report_closed_round(round));
+        }
+        // The round has been postponed, or is about to be either extended or closed.
+        if open.get_number() < round.0 || open.get_remaining_time().is_zero() {
+            return self.request_schedule(draw_outage_pause());
+        }
+        let Some(change) = Change::load(participant, round)? else {
+            participant.store.delete(round, CHANGE_KIND)?;
+            return self.plan_action();
+        };
+        let prepare = |is_repeated| {
+            let update = change.encode_update(participant, round, is_repeated)?;
+            participant.prepare_update(open, &update, Some(change.get_training_token()))
+        };
+        let step = match prepare(participant.store.contains(round, REPEATED_KIND)) {
+            // Absence from the round would reveal the repetition. With noise, the client does this by itself.
+            Err(OnesumError::UpdateReused(_)) => {
+                write_marker(participant, round, REPEATED_KIND)?;
+                prepare(true)?
+            }
+            // The announced deadline has passed during the encoding.
+            Err(OnesumError::NotSelected(_)) if open.get_remaining_time().is_zero() => {
+                return self.request_schedule(draw_outage_pause());
+            }
+            step => step?,
+        };
+        self.set_activity(Activity::Upload(round));
+        self.follow_step(step)
+    }
+}
+
+fn report_closed_round(round: RoundNumber) -> OnesumError {
+    OnesumError::RoundClosed(format!("round {round} has closed before the upload"))
+}
