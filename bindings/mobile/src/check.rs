@@ -1,7 +1,8 @@
 //! The routine check: a private sample of the sum's rows, which [`RowCheck`] selects and verifies.
 //!
 //! Each certified range is stored as `ROUND.sample-OFFSET`. Those files and the sample's key determine the
-//! next range, so no failure or restart draws another sample.
+//! next range, so no failure or restart draws another sample. A row is opened once, on arrival. A range with a
+//! wrong row is `ROUND.wrong-sample-OFFSET`, and is opened again for its fraud proof.
 
 use onesum_client::{ClientError, RequestError, RowCheck, SampleKey, check_status};
 use onesum_protocol::{Document, RoundNumber, VerifiedOutcome};
@@ -117,11 +118,16 @@ impl Participant {
             return Ok(rows.apply_bytes(0, &sum).map(|_| sample));
         }
         while let Some(range) = rows.next_range() {
-            let kind = build_sample_kind(range.start);
-            let Some(bytes) = self.store.read(round, &kind, rows.max_file_size())? else {
-                break;
+            let read_range = |is_wrong| {
+                let kind = build_sample_kind(range.start, is_wrong);
+                self.store.read(round, &kind, rows.max_file_size())
             };
-            match rows.apply_bytes(range.start, &bytes) {
+            let (result, bytes) = match (read_range(true)?, read_range(false)?) {
+                (Some(bytes), _) => (rows.apply_bytes(range.start, &bytes), bytes),
+                (None, Some(bytes)) => (rows.replay_bytes(range.start, &bytes), bytes),
+                (None, None) => break,
+            };
+            match result {
                 Ok(true) => sample.byte_count += bytes.len() as u64,
                 Ok(false) => break,
                 Err(error) => return Ok(Err(error)),
@@ -151,9 +157,9 @@ impl Participant {
             Ok(is_certified) if !is_certified || (status != 206 && !rows.is_complete()) => {
                 Ok(Err(RequestError::DigestMismatch))
             }
-            _ => Ok(Ok((self.store).write(
+            result => Ok(Ok((self.store).write(
                 rows.round(),
-                &build_sample_kind(offset),
+                &build_sample_kind(offset, result.is_err()),
                 body,
             )?)),
         }
@@ -180,6 +186,6 @@ impl CheckReport {
     }
 }
 
-fn build_sample_kind(offset: usize) -> String {
-    format!("sample-{offset}")
+fn build_sample_kind(offset: usize, is_wrong: bool) -> String {
+    format!("{}sample-{offset}", if is_wrong { "wrong-" } else { "" })
 }

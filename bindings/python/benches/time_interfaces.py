@@ -59,10 +59,12 @@ def time_worker(
 class Benchmark:
     """One deployment, whose directory also has the inputs. The model is the update in 16 bits."""
 
-    def __init__(self, dimension: int, stack: ExitStack) -> None:
+    def __init__(self, dimension: int, max_weight: int, stack: ExitStack) -> None:
         floats = np.random.default_rng().standard_t(3, dimension - 1).astype(np.float32) / 1_000
         self.tensors = {"weights": floats}
-        create_schema = partial(onesum.Schema, self.tensors, clip=1, clip_norm=5, max_weight=100)
+        create_schema = partial(
+            onesum.Schema, self.tensors, clip=1, clip_norm=5, max_weight=max_weight
+        )
         self.schema = create_schema(noise_multiplier=0)
         self.noisy_schema = create_schema(noise_multiplier=1)
         self.model = onesum.ModelFile(self.tensors, dtype="float16")
@@ -170,6 +172,9 @@ class Benchmark:
     def time_sample(self, timer: Timer, feature: str) -> Seconds:
         path = self.create_device("state")
         round_number = next(self.later_rounds) if feature == "publish" else 1
+        if feature == "submit":
+            # An aggregator that has just committed would make this upload wait for its interval.
+            time.sleep(1)
         seconds = timer(feature, round_number, onesum.Device(path))
         shutil.rmtree(path.parent)
         return seconds
@@ -199,11 +204,12 @@ def main() -> None:
     # Each sample of `publish` takes one of the 64 rounds that can have a model.
     parser.add_argument("--repeats", type=int, choices=range(1, 13), default=9)
     parser.add_argument("--threads", type=int, default=32, help="that fill the round")
+    parser.add_argument("--max-weight", type=int, default=1, help="a larger one needs more bits")
     arguments = parser.parse_args()
     print("| Values | Feature | curl | Command line | Rust | Python | Kotlin |")
     for dimension in arguments.dimensions:
         with ExitStack() as stack:
-            benchmark = Benchmark(dimension, stack)
+            benchmark = Benchmark(dimension, arguments.max_weight, stack)
             for feature in DEVICE_FEATURES:
                 benchmark.print_row(feature, arguments.repeats)
             proxy = stack.enter_context(CountingProxy(benchmark.client.urls[0]))

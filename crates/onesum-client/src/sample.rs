@@ -133,23 +133,13 @@ impl RowCheck {
     /// [`Self::next_range`] elsewhere. A certified row that is wrong is an error with a
     /// [fraud proof](ClientError::fraud_proof).
     pub fn apply_bytes(&mut self, offset: usize, bytes: &[u8]) -> Result<bool, ClientError> {
-        let mut has_advanced = false;
-        while !self.is_complete() {
-            let part = match self.next_range() {
-                // An empty row has no `Range` header, and is wrong whatever a server sends.
-                Some(range) if range.is_empty() => Some(&[][..]),
-                Some(range) => (range.start.checked_sub(offset))
-                    .and_then(|start| bytes.get(start..)?.get(..range.len())),
-                None => Some(bytes),
-            };
-            match part.map(|part| self.check_part(part)) {
-                None => return Ok(has_advanced),
-                Some(Err(VerificationError::SumDigestMismatch)) => return Ok(false),
-                Some(result) => result?,
-            }
-            has_advanced = true;
-        }
-        Ok(true)
+        self.advance(offset, bytes, false)
+    }
+
+    /// Like [`Self::apply_bytes`], for stored bytes for which that has returned `true` with this outcome and key.
+    /// It does not open their rows again.
+    pub fn replay_bytes(&mut self, offset: usize, bytes: &[u8]) -> Result<bool, ClientError> {
+        self.advance(offset, bytes, true)
     }
 
     /// Checks the chain and the inclusion of `receipt` in `files`, which need no sum, and returns the report.
@@ -175,8 +165,34 @@ impl RowCheck {
         })
     }
 
-    fn check_part(&mut self, part: &[u8]) -> Result<(), VerificationError> {
+    fn advance(
+        &mut self,
+        offset: usize,
+        bytes: &[u8],
+        has_passed: bool,
+    ) -> Result<bool, ClientError> {
+        let mut has_advanced = false;
+        while !self.is_complete() {
+            let part = match self.next_range() {
+                // An empty row has no `Range` header, and is wrong whatever a server sends.
+                Some(range) if range.is_empty() => Some(&[][..]),
+                Some(range) => (range.start.checked_sub(offset))
+                    .and_then(|start| bytes.get(start..)?.get(..range.len())),
+                None => Some(bytes),
+            };
+            match part.map(|part| self.check_part(part, has_passed)) {
+                None => return Ok(has_advanced),
+                Some(Err(VerificationError::SumDigestMismatch)) => return Ok(false),
+                Some(result) => result?,
+            }
+            has_advanced = true;
+        }
+        Ok(true)
+    }
+
+    fn check_part(&mut self, part: &[u8], has_passed: bool) -> Result<(), VerificationError> {
         match &self.index {
+            Some(_) if has_passed => {}
             Some(index) => index.check_row(self.sampled_rows[self.passed_count], part)?,
             None if self.outcome.locate_index().is_some() => {
                 let index = self.outcome.verify_index(part)?;

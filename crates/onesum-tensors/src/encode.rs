@@ -119,6 +119,16 @@ impl Schema {
         })
     }
 
+    /// Checks the names, types and shapes that [`Self::encode_with_metrics`] needs, and reads no value.
+    pub fn check_inputs(
+        &self,
+        tensors: &[Tensor<'_>],
+        metrics: &BTreeMap<String, f64>,
+    ) -> Result<(), EncodeError> {
+        self.match_tensors(tensors)?;
+        self.check_metric_names(metrics)
+    }
+
     /// Writes the update before noise to `values`. Every error depends on the training result.
     fn quantize_update(
         &self,

@@ -144,7 +144,8 @@ impl Training {
         let tensors = Vec::from_iter(std::mem::take(&mut *self.tensors.lock()).into_values());
         let header = self.header.lock();
         // The app learns of a missing tensor now, and not at the upload time.
-        header.encode_update(participant, self.round, &tensors, header.weight)?;
+        (self.schema.check_inputs(&tensors, &header.decode_metrics()))
+            .map_err(|error| OnesumError::InvalidUpdate(error.to_string()))?;
         let settings = serde_json::to_string(&*header).expect("every key is a string");
         let file = onesum_tensors::ModelFile::from_tensors(&tensors, &settings)
             .map_err(|error| OnesumError::InvalidUpdate(error.to_string()))?;
@@ -197,21 +198,15 @@ impl Change {
             })
             .map_err(|error| OnesumError::InvalidUpdate(error.to_string()))?;
         let weight = if is_repeated { 0 } else { self.header.weight };
-        (self.header).encode_update(participant, round, &tensors, weight)
+        let metrics = self.header.decode_metrics();
+        participant.encode_update(round, &tensors, &metrics, weight, self.header.model)
     }
 }
 
 impl ChangeHeader {
-    fn encode_update(
-        &self,
-        participant: &Participant,
-        round: RoundNumber,
-        tensors: &[Tensor<'_>],
-        weight: u32,
-    ) -> Result<QuantizedUpdate> {
-        let metrics = (self.metrics.iter())
+    fn decode_metrics(&self) -> BTreeMap<String, f64> {
+        (self.metrics.iter())
             .map(|(name, &bits)| (name.clone(), f64::from_bits(bits)))
-            .collect();
-        participant.encode_update(round, tensors, &metrics, weight, self.model)
+            .collect()
     }
 }

@@ -3,13 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
-use onesum_mobile::{FailureCause, JobEvent, JobRun, JobStep};
+use onesum_mobile::{DataType, FailureCause, JobEvent, JobRun, JobStep};
 use onesum_protocol::api::ErrorCode;
 use onesum_tensors::{Schema, SchemaParameters, Values};
 
 use crate::job_service::{Job, ROUND_DURATION, TIME_LIMIT, train_model};
 use crate::privacy::create_noisy_app;
-use crate::support::{ROUND, build_schema, generate_tensor};
+use crate::support::{ROUND, TENSOR_NAME, build_schema, generate_tensor};
 use crate::tasks::apply_schema;
 use crate::{App, ELEMENT_COUNT, build_problem, get_host};
 
@@ -209,8 +209,15 @@ fn a_failed_or_misshapen_training_is_reported_and_keeps_no_file() {
         train_model(training)
     };
     job.expect_failure(FailureCause::Training, "loss");
-    assert_eq!(job.list_round_files(), [""; 0]);
     assert_eq!(job.count_requests("GET", "/current"), 0);
+    job.train = |training| {
+        let elements = bytemuck::cast_slice(&[f32::NAN; ELEMENT_COUNT]);
+        (training.set_change_bytes(TENSOR_NAME.into(), DataType::Float32, elements))
+            .map_err(|error| error.to_string())
+    };
+    job.expect_failure(FailureCause::Training, "weights");
+    assert_eq!(job.list_round_files(), [""; 0]);
+    assert!(job.uploads.is_empty());
 }
 
 #[test]

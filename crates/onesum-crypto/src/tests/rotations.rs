@@ -46,6 +46,38 @@ fn the_sum_of_rotated_updates_restores_to_the_sum_of_the_updates() {
     }
 }
 
+/// Devices and trainers of different builds must agree on every bit.
+#[test]
+fn the_rotation_has_the_bits_of_its_definition() {
+    for dimension in [1_usize, 7, 63, 64, 200, 1000, 16_385, 163_840, 300_007] {
+        let update = Vec::from_iter((0..dimension).map(|index| (index as f64).sin()));
+        let (mut expected, length) = (update.clone(), 16_384.min(1 << dimension.ilog2()));
+        let mut step_index = 0;
+        for _ in 0..3 {
+            for start in (0..dimension).step_by(length) {
+                let chunk = &mut expected[start.min(dimension - length)..][..length];
+                let mut signs = vec![0_i8; length];
+                keystream::Keystream::new("onesum v3 rotation", &[0; 32], step_index)
+                    .fill(&mut signs);
+                step_index += 1;
+                for (value, sign) in chunk.iter_mut().zip(signs) {
+                    *value *= f64::from(sign >> 7 | 1) * (length as f64).sqrt().recip();
+                }
+                for stride in (0..length.ilog2()).map(|level| 1 << level) {
+                    for low in (0..length).filter(|index| index & stride == 0) {
+                        let (first, second) = (chunk[low], chunk[low + stride]);
+                        (chunk[low], chunk[low + stride]) = (first + second, first - second);
+                    }
+                }
+            }
+            expected = (0..length)
+                .flat_map(|column| expected[column..].iter().step_by(length).copied())
+                .collect();
+        }
+        assert!(rotate_update(&update, 0) == expected, "{dimension}");
+    }
+}
+
 #[test]
 fn concentrated_updates_fit_every_run_after_rotation_and_rounding() {
     let (dimension, mut rng) = (300_000, StdRng::seed_from_u64(2));
