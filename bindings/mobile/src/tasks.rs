@@ -174,6 +174,10 @@ impl Participant {
             (Err(error), _) => Err(error),
         };
         result.or_else(|error| {
+            // A recovery that the device has not seen may have lost the task that took the name.
+            if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
+                return Ok(step);
+            }
             cursor.record_error(error, retry_after)?;
             Ok(self.request_catalogue(&cursor))
         })

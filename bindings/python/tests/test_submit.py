@@ -231,9 +231,9 @@ def test_invalid_arguments_are_named(client: onesum.Client, tmp_path: Path) -> N
         onesum.Client(tmp_path / "absent.toml", client.urls)
     with pytest.raises(onesum.FileError, match=r"absent\.json"):
         onesum.Device(tmp_path / "absent.json")
-    with pytest.raises(ValueError, match="is not an aggregator URL"):
+    with pytest.raises(ValueError, match="is not a server URL"):
         onesum.Client(client.trust, "127.0.0.1:7400")
-    with pytest.raises(ValueError, match="no aggregator URL"):
+    with pytest.raises(ValueError, match="no server URL"):
         onesum.Client(client.trust, [])
     with pytest.raises(ValueError, match="retry_timeout is -1"):
         onesum.Client(client.trust, client.urls, retry_timeout=-1)

@@ -278,16 +278,25 @@ impl Client {
 
     /// Returns the device's witness under the later of its chain and the client's, and adopts that chain.
     pub(crate) async fn load_witness(&self) -> Result<Witness, ClientError> {
-        let view = match (self.device.clone(), Arc::clone(&self.trust)) {
-            (Some(device), trust) => {
-                run_blocking(move || device.load_task_view(&trust.task)).await?
-            }
-            (None, _) => TaskView::default(),
+        let load_view = async |trust: Arc<Trust>| match self.device.clone() {
+            Some(device) => run_blocking(move || device.load_task_view(&trust.task)).await,
+            None => Ok(TaskView::default()),
         };
+        let view = load_view(Arc::clone(&self.trust)).await?;
         if view.is_name_reused && self.is_found_by_name {
-            return Err(ClientError::TaskNameReused(
-                get_task_name(&self.trust.task).into(),
-            ));
+            // A recovery that the device has not seen may have lost the later task.
+            if load_view(self.get_latest_trust()).await?.is_name_reused {
+                let parse = |status, body: &[u8]| self.latest_trust.apply_reply(status, body);
+                let aggregators = self.aggregators.without_retries();
+                match Box::pin(aggregators.fetch(EPOCHS_PATH, parse)).await {
+                    Err(error) if error.is_outage() => return Err(error),
+                    _ => {}
+                }
+            }
+            if load_view(self.get_latest_trust()).await?.is_name_reused {
+                let name = get_task_name(&self.trust.task).into();
+                return Err(ClientError::TaskNameReused(name));
+            }
         }
         let mut witness = view.witness;
         if self.latest_trust.advance_to(&view.latest_chain).is_err()

@@ -18,10 +18,10 @@ use crate::{BudgetError, BundleError, DeviceError, FileError, Gap, RollbackError
 #[non_exhaustive]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ClientError {
-    #[error("no aggregator URL was given")]
+    #[error("no server URL was given")]
     NoUrls,
     #[error(
-        "{0} is not an aggregator URL; expected http://HOST or https://HOST, with an optional port and path"
+        "{0} is not a server URL; expected http://HOST or https://HOST, with an optional port and path"
     )]
     InvalidUrl(String),
     #[error("cannot set up the HTTP client: {0}")]
@@ -156,9 +156,9 @@ pub enum ClientError {
     #[error("{0}")]
     Refused(Problem),
     /// Every URL failed permanently, or the retry timeout elapsed.
-    #[error("no aggregator gave a usable reply:{}", format_failures(.0))]
+    #[error("no server gave a usable reply:{}", format_failures(.0))]
     RequestsFailed(Vec<UrlFailure>),
-    #[error("the aggregator's reply is unusable: {0}")]
+    #[error("the server's reply is unusable: {0}")]
     Reply(RequestError),
     #[error("{0}")]
     Verification(VerificationError),

@@ -8,7 +8,7 @@
 //! | `ROUND.upload` | Before the upload's first request | With the round, once the app knows of its check |
 //! | `ROUND.failed` | Once the app knows of a wrong result | With the round, after further such rounds |
 
-use onesum_client::Selection;
+use onesum_client::{FileError, Selection};
 use onesum_protocol::RoundNumber;
 
 use crate::error::Result;
@@ -62,6 +62,21 @@ pub(super) fn list_stages(participant: &Participant) -> Result<Vec<(RoundNumber,
         }
     }
     Ok(stages)
+}
+
+/// Deletes the directory of a task that has ended, apart from the evidence of a wrong result.
+pub(super) fn delete_task(participant: &Participant) -> Result<()> {
+    for (round, stage) in list_stages(participant)? {
+        if !matches!(stage, Stage::Failed) {
+            Cleanup::DeleteRound(round).apply(participant)?;
+        }
+    }
+    let directory = participant.store.get_directory();
+    if participant.store.list_rounds()?.is_empty() {
+        std::fs::remove_dir_all(directory)
+            .map_err(|cause| FileError::new("delete", directory, cause))?;
+    }
+    Ok(())
 }
 
 pub(super) fn write_selection(participant: &Participant, selection: &Selection) -> Result<()> {

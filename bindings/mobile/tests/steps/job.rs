@@ -278,7 +278,15 @@ fn a_task_needs_neither_tensors_nor_models() {
 
 #[test]
 fn a_wrong_sum_is_reported_once_and_its_files_stay() {
-    let mut job = Job::create_saved();
+    // In a small sum, a sample can consist of rows that hold only padding.
+    let mut job = Job::new(App::create_with_size(60_000));
+    job.train = |training| {
+        let elements = bytemuck::cast_slice(&[0.5_f32; 60_000]);
+        (training.set_change_bytes(TENSOR_NAME.into(), DataType::Float32, elements))
+            .map_err(|error| error.to_string())
+    };
+    job.complete_run();
+    job.events.clear();
     job.publish_round();
     let publication = job.publication.as_mut().unwrap();
     publication.forge_sum(&job.task, |values| {
@@ -402,6 +410,29 @@ fn a_job_moves_from_a_retired_task_to_its_successor() {
     job.complete_run();
     assert_eq!(job.events, [build_saved_event(ROUND.0, false)]);
     assert!(!retired_directory.exists());
+}
+
+#[test]
+fn a_job_leaves_a_lost_task_with_its_pending_upload() {
+    let (mut job, schema) = (Job::create(), build_schema(ELEMENT_COUNT));
+    let [lost, successor] = [1, 2].map(|count| {
+        job.app
+            .create_task(count, |spec| apply_schema(spec, &schema))
+    });
+    let lost_path = lost.trust.build_base_path().unwrap();
+    (job.config.task_name, job.task) = ("de".into(), lost);
+    job.refuse_requests("/updates/", ErrorCode::Unavailable);
+    job.expect_failure(FailureCause::Unavailable, "");
+
+    job.task = successor;
+    job.fault = Box::new(move |request| {
+        (request.url.contains(&lost_path)).then(|| Some(build_problem(ErrorCode::NotFound)))
+    });
+    for _ in 0..2 {
+        job.expect_failure(FailureCause::Unavailable, "");
+    }
+    job.complete_run();
+    assert_eq!(job.events, [build_saved_event(ROUND.0, true)]);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn invalid_config_names_its_cause() {
     assert_error!(
         open_with(|config| config.urls.clear()),
         InvalidConfig,
-        "no aggregator URL"
+        "no server URL"
     );
     assert_error!(
         open_with(|config| config.urls.push("sum.invalid".into())),

@@ -53,13 +53,16 @@ impl App {
         self.launch().open_task("de".into()).unwrap()
     }
 
-    /// Answers each request of `findTask` with the entry of `task`.
+    /// Answers each request of `findTask` with the entry or the chain of `task`.
     fn find_task(&self, task: &Fixture) -> Result<(), OnesumError> {
         let entry = serde_json::to_vec(&describe_task(task, TaskPhase::Active)).unwrap();
         let mut step = self.launch().find_task("de".into())?;
         while let Step::Send { request } = &step {
-            assert!(request.url.ends_with("/catalogue/de"));
-            step = self.reply(request, build_reply(200, entry.clone()))?;
+            let body = match request.url.ends_with("/catalogue/de") {
+                true => entry.clone(),
+                false => task.trust.task.to_chain().to_bytes(),
+            };
+            step = self.reply(request, build_reply(200, body))?;
         }
         assert!(matches!(step, Step::TaskFound { name } if name == "de"));
         Ok(())
@@ -151,7 +154,7 @@ fn a_phone_finds_a_task_and_follows_its_reshape_and_its_schemas() {
 }
 
 #[test]
-fn a_retired_task_is_final_and_its_name_never_returns_to_it() {
+fn a_retired_task_is_final_and_only_a_recovery_returns_its_name_to_it() {
     let app = App::create();
     let [retired, successor] =
         [1, 2].map(|count| app.create_task(count, |spec| spec.schema_digest = None));
@@ -181,6 +184,8 @@ fn a_retired_task_is_final_and_its_name_never_returns_to_it() {
     );
     let by_id = app.launch().open_task(retired.trust.task.id().to_string());
     assert_error!(by_id.unwrap().resume_upload(ROUND.0), TaskRetired);
+    // A recovery from a backup that lacks the successor revives the first task.
+    app.find_task(&retired.recover_created_task(1)).unwrap();
 
     let tasks = vec![
         describe_task(&retired, TaskPhase::Ended),

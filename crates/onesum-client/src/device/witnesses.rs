@@ -2,8 +2,8 @@
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Digest, Document, EpochChain, EpochError, MAX_TASK_COUNT, Outcome, Receipt, ReceiptStatement,
-    RoundNumber, Task, Witness,
+    Digest, Document, EpochChain, EpochError, Hashable, MAX_TASK_COUNT, Outcome, Receipt,
+    ReceiptStatement, RoundNumber, Task, Witness, get_round_range,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -60,6 +60,43 @@ impl TaskWitness {
     fn belongs_to(&self, deployment_id: Digest) -> bool {
         let genesis = self.witness.epochs.links().first();
         genesis.is_some_and(|signed| signed.link.proposal.roster.deployment_id == deployment_id)
+    }
+
+    /// Whether the entry has a certificate of a task that took the name of `task`.
+    ///
+    /// A recovery from a backup can lose a task, revive its predecessor and lower `created_task_count`. So tasks are
+    /// ordered by the latest recovery under which they are known to exist, and only then by that count.
+    fn succeeds_task(&self, task: &Task, latest_chain: &EpochChain) -> bool {
+        let (Some(own), Some((name, count))) = (task.definition(), &self.origin) else {
+            return false;
+        };
+        if *name != own.spec.name || self.task_digest == task.id().0 {
+            return false;
+        }
+        let own_recovery_count = (task.links().iter().chain(latest_chain.links()))
+            .map(|signed| &signed.link)
+            .filter(|link| {
+                link.find_boundary(task.id()).is_some() || link.digest() == own.link_digest
+            })
+            .map(|link| link.proposal.recovery_count)
+            .max();
+        // An unknown link is later than every certificate of the device, or has none that the device accepts.
+        own_recovery_count.is_some_and(|recovery_count| {
+            let (rounds, round) = (get_round_range(recovery_count), self.find_last_round());
+            round > *rounds.end() || (round >= *rounds.start() && *count > own.created_task_count)
+        })
+    }
+
+    /// Returns the latest round of which the device has had a certificate or a receipt.
+    fn find_last_round(&self) -> RoundNumber {
+        let rounds = [
+            (self.witness.outcome.as_ref()).map(|held| held.statement.round()),
+            (self.witness.descriptor.as_ref()).map(|held| held.statement.round),
+            (self.last_receipt.as_ref()).map(|held| held.0.statement.round),
+        ];
+        (rounds.into_iter().flatten())
+            .chain(self.ended_epochs.iter().map(|&(_, round)| round))
+            .fold(RoundNumber::FIRST, Ord::max)
     }
 
     /// Whether the entry is of a created task that may not exist, and holds nothing but a chain.
@@ -130,13 +167,14 @@ impl Witnesses {
         let chains = siblings.clone().map(|entry| &entry.witness.epochs);
         let latest_chain = chains
             .chain([&witness.epochs])
-            .max_by_key(|chain| chain.rank());
+            .max_by_key(|chain| chain.rank())
+            .cloned()
+            .unwrap_or_default();
         TaskView {
-            latest_chain: latest_chain.cloned().unwrap_or_default(),
-            is_name_reused: task.definition().is_some_and(|own| {
-                (siblings.filter_map(|entry| entry.origin.as_ref()))
-                    .any(|(name, count)| *name == own.spec.name && *count > own.created_task_count)
-            }),
+            is_name_reused: siblings
+                .into_iter()
+                .any(|entry| entry.succeeds_task(task, &latest_chain)),
+            latest_chain,
             witness,
         }
     }

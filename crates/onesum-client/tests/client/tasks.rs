@@ -251,6 +251,33 @@ async fn a_device_that_has_seen_the_successor_of_a_name_refuses_the_ended_task()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_task_that_a_recovery_has_lost_frees_its_name() {
+    for is_predecessor_revived in [false, true] {
+        let (first, directory) = (Mock::new(1), TempDir::new().unwrap());
+        let device = create_device_file(&first, &directory);
+        let lost = create_task(&first, 2, "de");
+        submit_value(&lost, &device, 1).await.unwrap();
+
+        let (first, task) = match is_predecessor_revived {
+            true => {
+                let revived = create_task(&first, 1, "de").fixture.recover_created_task(1);
+                (first, Mock::with_fixture(revived))
+            }
+            false => {
+                let recovered = Mock::with_fixture(first.fixture.recover(None, 1));
+                let task = create_task(&recovered, 1, "de");
+                (recovered, task)
+            }
+        };
+        let deployment = Deployment::new([&first, &task]);
+        let receipt = submit(&find_task(&deployment, "de").await, &device, vec![2]).await;
+        assert_eq!(receipt.unwrap().statement.round, RoundNumber(1_000_000_001));
+        let view = device.load_task_view(&lost.fixture.trust.task).unwrap();
+        assert!(view.is_name_reused);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_update_and_a_privacy_budget_count_once_for_all_tasks() {
     let (schema, directory) = (build_schema(1.0), TempDir::new().unwrap());
     let first = Mock::with_fixture(build_fixture(&schema, 1_000));

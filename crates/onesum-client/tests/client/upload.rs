@@ -424,7 +424,7 @@ async fn a_permanent_outage_reports_each_url() {
         .inject_always("node1", Fault::Reject(ErrorCode::Unavailable, Some(1)));
     assert_eq!(
         scenario.try_upload(2).await.unwrap_err().to_string(),
-        "no aggregator gave a usable reply:\n  http://node0.invalid: connection refused\n  http://node1.invalid: unavailable"
+        "no server gave a usable reply:\n  http://node0.invalid: connection refused\n  http://node1.invalid: unavailable"
     );
 }
 

@@ -73,6 +73,23 @@ impl Fixture {
         self.append_link(self, recovery_count, kind, boundary)
     }
 
+    /// Like [`Self::recover`] without an outcome, from a state that has this created task.
+    #[must_use]
+    pub fn recover_created_task(&self, recovery_count: u32) -> Self {
+        let mut links = self
+            .recover(None, recovery_count)
+            .trust
+            .task
+            .links()
+            .to_vec();
+        let mut link = links.pop().expect("a recovery adds a link").link;
+        let task_id = self.trust.task.id();
+        (link.boundaries).push(Boundary::for_new_task(task_id, recovery_count));
+        link.boundaries.sort_by_key(|boundary| boundary.task_id);
+        links.push(self.sign_link(link));
+        self.with_links(links)
+    }
+
     /// Returns this deployment after a roster change that follows `last_outcome`. `edit` may change the
     /// private keys and `trust.measurements`.
     #[must_use]

@@ -9,10 +9,10 @@ mod recovery;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use onesum_client::{FileError, ReplyTime, Selection};
-use onesum_protocol::RoundNumber;
+use onesum_client::{ReplyTime, Selection};
+use onesum_protocol::{FIRST_TASK_NAME, RoundNumber};
 
-use super::rounds::{Cleanup, Stage, list_stages, write_selection};
+use super::rounds::{Cleanup, Stage, delete_task, list_stages, write_selection};
 use super::state::StateFile;
 use super::{FailureCause, JobConfig, JobEvent, Training};
 use crate::check_in::Progress;
@@ -26,6 +26,9 @@ use crate::{HttpReply, HttpRequest, OnesumError, Participant, ParticipantConfig,
 /// five minutes and one minute. A later run tries again.
 const MAX_ROUND_FAILURE_COUNT: u32 = 36;
 const MAX_OTHER_FAILURE_COUNT: u32 = 18;
+
+/// A task that a recovery has lost answers like a wrong URL. So a job that keeps failing looks its name up again.
+const FAILED_RUNS_BEFORE_TASK_SEARCH: u32 = 3;
 
 pub(super) enum Action {
     Send(HttpRequest),
@@ -81,6 +84,8 @@ pub(super) struct Planner {
     participant: Participant,
     state: StateFile,
     task_status: TaskStatus,
+    /// The task that the name meant before the search in progress.
+    earlier_task: Option<Participant>,
     activity: Activity,
     /// Follows the event that the app is handling.
     cleanup: Option<Cleanup>,
@@ -122,6 +127,7 @@ impl Planner {
             participant,
             state,
             task_status: TaskStatus::Unknown,
+            earlier_task: None,
             activity: Activity::Planning,
             cleanup: None,
             has_tried_enrolment: false,
@@ -154,6 +160,11 @@ impl Planner {
             match self.participant.open_task(self.config.task_name.clone()) {
                 Err(OnesumError::UnknownTask(_)) => return self.search_task(),
                 task => self.enter_task(task?)?,
+            }
+            if self.state.get_state().failure_count >= FAILED_RUNS_BEFORE_TASK_SEARCH
+                && self.config.task_name != FIRST_TASK_NAME
+            {
+                return self.search_task();
             }
         }
         let stages = list_stages(&self.participant)?;
@@ -221,11 +232,14 @@ impl Planner {
             (Step::Send { request }, _) => self.send_request(request),
             (Step::TaskFound { name }, _) => {
                 let task = self.participant.open_task(name)?;
-                if let TaskStatus::Ended(error) = &self.task_status {
-                    if get_task_id(&task.trust) == get_task_id(&self.participant.trust) {
-                        return Err(error.clone());
+                match (self.earlier_task.take(), &self.task_status) {
+                    (Some(earlier), _)
+                        if get_task_id(&earlier.trust) != get_task_id(&task.trust) =>
+                    {
+                        delete_task(&earlier)?
                     }
-                    self.delete_ended_task()?;
+                    (_, TaskStatus::Ended(error)) => return Err(error.clone()),
+                    _ => {}
                 }
                 self.enter_task(task)?;
                 self.plan_action()
@@ -267,7 +281,12 @@ impl Planner {
         Ok(Action::Attest(self.participant.get_public_key()?))
     }
 
+    /// It asks under the path of the trust file's task, which no recovery loses.
     fn search_task(&mut self) -> Result<Action> {
+        if !matches!(self.task_status, TaskStatus::Unknown) {
+            let first = Arc::unwrap_or_clone(self.participant.open_task(FIRST_TASK_NAME.into())?);
+            self.earlier_task = Some(std::mem::replace(&mut self.participant, first));
+        }
         self.follow_step(self.participant.find_task(self.config.task_name.clone())?)
     }
 
@@ -278,16 +297,6 @@ impl Planner {
         }
         (self.config.min_separation)
             .map_or(Ok(()), |count| self.participant.set_min_separation(count))
-    }
-
-    /// Keeps a directory that has the evidence of a wrong result.
-    fn delete_ended_task(&self) -> Result<()> {
-        let directory = self.participant.store.get_directory();
-        if self.participant.store.list_rounds()?.is_empty() {
-            std::fs::remove_dir_all(directory)
-                .map_err(|cause| FileError::new("delete", directory, cause))?;
-        }
-        Ok(())
     }
 
     fn set_activity(&mut self, activity: Activity) {
