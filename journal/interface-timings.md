@@ -98,3 +98,63 @@ makes them one. A device that sees a new outcome still saves that first, since i
 - At 20,000,000 values Kotlin takes about 0.5 s more CPU to prepare or to verify. It keeps every body in a file, so that a killed app can resume. It also
   rewrites a verified download instead of renaming it. Neither was profiled.
 - The command line takes 8 ms to start. A profile of a small `submit` is mostly field arithmetic of the curve, probably the generators that each process derives once.
+
+## With the public proof
+
+```sh
+python bindings/python/benches/time_interfaces.py --dimensions 1000 2000000 --repeats 5 --threads 4
+```
+
+Three cores of an Intel Xeon with AVX-512, on a host with a load average of 100 to 290. The model now has 16 bits, `max_weight` is 1, and `check` is the routine check.
+A cell has the median **elapsed / CPU milliseconds** of five samples, after the changes below.
+
+| Values | Feature | curl | Command line | Rust | Python | Kotlin |
+|---:|---|---:|---:|---:|---:|---:|
+| 1,000 | check-in | 12.9 / 9.6 | 18.9 / 7.9 | 7.2 / 1.1 | 5.5 / 1.2 | 23.8 / 4.6 |
+| 1,000 | publish | | 81.1 / 8.4 | 78.4 / 0.9 | 74.2 / 1.0 | |
+| 1,000 | download | 11.7 / 8.7 | 22.3 / 8.8 | 0.6 / 0.3 | 0.7 / 0.4 | 18.9 / 2.5 |
+| 1,000 | encode | | | 0.1 / 0.1 | 0.2 / 0.2 | 1.1 / 0.7 |
+| 1,000 | encode-noise | | | 0.1 / 0.1 | 0.2 / 0.2 | 1.9 / 1.2 |
+| 1,000 | prepare | | | 21.8 / 11.9 | 26.0 / 13.1 | 35.7 / 13.2 |
+| 1,000 | submit | 43.0 / 10.1 | 123.6 / 31.6 | 84.8 / 16.6 | 123.2 / 17.2 | 151.7 / 24.9 |
+| 1,000 | check | | 23.3 / 12.1 | 4.3 / 3.3 | 4.5 / 2.8 | 98.2 / 23.2 |
+| 1,000 | verify | 13.6 / 8.9 | | 2.5 / 1.9 | 2.2 / 1.9 | 67.8 / 11.7 |
+| 1,000 | audit | 12.4 / 10.2 | 94.5 / 49.5 | 38.4 / 34.7 | 36.8 / 33.7 | 115.0 / 46.1 |
+| 1,000 | decode | | 52.4 / 40.9 | 0.0 / 0.0 | 0.1 / 0.1 | 0.2 / 0.3 |
+| 2,000,000 | check-in | 11.2 / 8.6 | 15.3 / 9.0 | 9.0 / 1.2 | 6.6 / 1.5 | 31.0 / 4.7 |
+| 2,000,000 | publish | | 88.4 / 17.2 | 82.0 / 2.3 | 70.0 / 2.4 | |
+| 2,000,000 | download | 15.0 / 11.2 | 46.6 / 21.7 | 6.0 / 4.1 | 7.4 / 5.8 | 39.4 / 8.6 |
+| 2,000,000 | encode | | | 86.0 / 79.5 | 79.5 / 73.4 | 91.1 / 89.9 |
+| 2,000,000 | encode-noise | | | 51.7 / 49.7 | 53.9 / 49.5 | 62.5 / 56.0 |
+| 2,000,000 | prepare | | | 306.5 / 288.6 | 294.5 / 274.2 | 288.9 / 267.2 |
+| 2,000,000 | submit | 119.0 / 12.5 | 626.1 / 458.4 | 436.1 / 273.9 | 453.6 / 299.9 | 581.7 / 308.7 |
+| 2,000,000 | check | | 60.2 / 29.6 | 32.9 / 17.6 | 32.1 / 16.5 | 113.4 / 40.2 |
+| 2,000,000 | verify | 23.0 / 10.8 | | 99.5 / 51.9 | 89.7 / 60.3 | 107.6 / 63.0 |
+| 2,000,000 | audit | 14.6 / 10.3 | 266.3 / 177.0 | 117.3 / 87.2 | 109.5 / 86.2 | 159.1 / 100.0 |
+| 2,000,000 | decode | | 346.4 / 282.6 | 103.6 / 61.6 | 87.0 / 55.8 | 86.3 / 60.3 |
+
+| Change | Operation, CPU milliseconds | Samples | Before | After |
+|---|---|---:|---:|---:|
+| Open each sampled row once | Kotlin's check of 2,000,000 values | 11 | 106 (96-131) | 40 (36-43) |
+| | Of 1,000 values | 11 | 33 (30-38) | 28 (25-34) |
+
+**The worst gap was Kotlin's routine check,** at six times Rust's CPU. A phone derives its next request from its files, and so opened every stored row again after each reply. It now opens a row on arrival, and marks a wrong one by its file name.
+The remaining 20 ms do not depend on the size. In a profile, half of the process's samples were the JVM's, and the library's were mostly the certificates' signatures, which each step verifies again.
+
+The job also encoded each change twice, to report a wrong shape early. It now checks only names and shapes then, which saves one `encode`.
+
+Encoding without noise costs more than with it, because of the rotation. The `encode` and `decode` rows at 2,000,000 values are of a trial with a tiled transposition and two Hadamard levels a pass, which took 70 to 76 ms instead of 88 to 95, with equal bits.
+An equivalent change to the rotation landed first, so the trial was dropped.
+
+A first run showed `submit` at 1.0 s through Kotlin and the command line, and 0.45 s through Rust. The samples followed each other closely, and so met an aggregator's commit interval. The benchmark now pauses before each.
+
+### A phone's traffic
+
+The Kotlin job ran through a counting proxy, over HTTP without TLS, in a round of about 1,030 members. The schema had 2,000,000 values and Python's default `value_bits`.
+
+| `max_weight` | Sent to the receipt | Received to the receipt | The check | Total; target 11 MB |
+|---:|---:|---:|---:|---:|
+| 1 | 6,293,240 | 4,027,044 | 93,535 | 10.41 MB |
+| 100 | 7,260,039 | 4,027,044 | 88,177 | **11.38 MB** |
+
+The default precision stops falling once an update of weight 1 would be erased, so a wide range of weights costs bits.

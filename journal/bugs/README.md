@@ -199,6 +199,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [lost-round-hides-lost-receipts](lost-round-hides-lost-receipts.md): A round that was marked as lost hid lost receipts
 - [lost-store-change-goes-unnoticed](lost-store-change-goes-unnoticed.md): A snapshot still undid a store's move
 - [lost-sum-ends-trainer](lost-sum-ends-trainer.md): A trainer could not pass a round whose sum was lost
+- [lost-task-keeps-its-name](lost-task-keeps-its-name.md): A task that a recovery had lost kept its name for ever
 - [lowered-retention-keeps-stale-mark](lowered-retention-keeps-stale-mark.md): After a lowered retention, a snapshot lost a later, larger value
 - [lying-replica-aborts-round](lying-replica-aborts-round.md): One replica or launcher could abort a round with one device
 - [many-revocations-block-start](many-revocations-block-start.md): With two million revocations on etcd, no aggregator could start
