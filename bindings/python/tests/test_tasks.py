@@ -1,5 +1,6 @@
 """Named tasks, for devices that hold only the first trust file."""
 
+import json
 import pickle
 import socket
 import subprocess
@@ -50,6 +51,13 @@ def run_command(*arguments: object, cwd: Path | None = None) -> str:
 def connect_phone(cluster: onesum.LocalCluster, task: str) -> onesum.Client:
     """Returns a client without the deployment's keys."""
     return onesum.Client(onesum.Trust(cluster.trust_path), cluster.client.urls, task=task)
+
+
+def test_the_command_lists_whether_each_task_has_models(cluster: onesum.LocalCluster) -> None:
+    cluster.create_task("modelled", SMALL_SCHEMA)
+    tasks = json.loads(run_command(find_command(), "task", "list", cluster.directory, "--json"))
+    has_models = {task["name"]: task["has_models"] for task in tasks}
+    assert (has_models["default"], has_models["modelled"]) == (False, True)
 
 
 def test_a_delegate_creates_lists_and_retires_a_task(cluster: onesum.LocalCluster) -> None:

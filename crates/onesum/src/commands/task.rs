@@ -205,10 +205,8 @@ pub(super) fn print_table(columns: &[&str], rows: &[Value]) -> anyhow::Result<()
 fn describe_task(trust: &onesum_protocol::Trust, entry: &TaskEntry) -> anyhow::Result<Value> {
     let seed_count = trust.task.replica_set().replica_count();
     let file_trust = trust.with_epochs(&Default::default())?;
-    let (task, spec) = (
-        &file_trust.for_versions(&entry.versions)?.task,
-        file_trust.describe_latest_spec(entry),
-    );
+    let task_trust = file_trust.for_versions(&entry.versions)?;
+    let spec = file_trust.describe_latest_spec(entry);
     Ok(json!({
         "name": entry.name,
         "task_id": entry.task_id,
@@ -224,12 +222,12 @@ fn describe_task(trust: &onesum_protocol::Trust, entry: &TaskEntry) -> anyhow::R
         "selection_rate": f64::from(spec.selection_ppm) / f64::from(onesum_protocol::SELECT_ALL_PPM),
         "arm": spec.arm.as_ref().map(ToString::to_string),
         "schema_digest": spec.schema_digest,
-        "has_models": trust.has_models,
+        "has_models": task_trust.has_models,
         "round_seconds": entry.round_settings.round_seconds,
         "retained_rounds": entry.round_settings.retained_rounds,
         "target_member_count": entry.round_settings.target_member_count,
         "max_round_seconds": entry.round_settings.max_round_seconds,
-        "upload_bytes": task.compute_upload_size(seed_count),
+        "upload_bytes": task_trust.task.compute_upload_size(seed_count),
     }))
 }
 
