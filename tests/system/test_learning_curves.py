@@ -12,6 +12,7 @@ from deployment import MEMBER_COUNT
 
 BROWSER = "chromium --headless --disable-gpu --disable-quic --no-first-run --disable-sync"
 BROWSER += " --disable-background-networking --disable-component-update --virtual-time-budget=5000"
+DIGIT_WIDTH = 7.6  # of DejaVu Sans at 12 pixels
 
 
 def render_page(deployment, url):
@@ -31,7 +32,7 @@ def test_the_status_page_plots_the_metrics_of_an_evaluation_task(create_deployme
         client.publish_model(number, model)
 
         def submit_metrics(index):
-            device, values = devices[index], {"loss": loss + index % 2, "<b>accuracy": 1 / loss}
+            device, values = devices[index], {"loss": loss + index % 2, "<b>accuracy": 0}
             update = schema.encode({}, weight=1, device=device, model=model, metrics=values)
             client.submit(device, update, round_number=number)
 
@@ -47,6 +48,10 @@ def test_the_status_page_plots_the_metrics_of_an_evaluation_task(create_deployme
     # The deviation of the losses is 0.5.
     assert np.allclose(list(map(float, captions["loss"].split(" ± "))), [3.5, 0.016], atol=0.002)
     assert "round 1<" in page and "round 3<" in page
+    # The accuracy's band begins below 0, and its label's sign must be inside the plot's view box.
+    attributes, label = re.search(r"<text ([^>]*)>(-0\.031\d)</text>", page).groups()
+    anchor_x = float(re.search(r'\bx="(.*?)"', attributes)[1])
+    assert anchor_x >= (DIGIT_WIDTH * len(label) if 'text-anchor="end"' in attributes else 0)
 
     page = render_page(deployment, url.partition("#")[0])
     assert "<figcaption>" not in page and "onesum status --page-url" in page

@@ -3,7 +3,7 @@
 "use strict";
 
 const MAX_CURVE_ROUND_COUNT = 100;
-const CURVE = { width: 300, height: 130, left: 48, right: 294, top: 10, bottom: 108 };
+const CURVE = { width: 300, height: 150, left: 0, right: 294, top: 18, bottom: 116 };
 // A round with one of these codes will never have metrics.
 const FINAL_CODES = ["round_aborted", "round_in_gap", "result_expired", "outcome_lost"];
 
@@ -35,8 +35,9 @@ function buildCurve(name, points) {
   appendShape(svg, "polygon", { points: [...listPositions(1), ...listPositions(-1).reverse()].join(" ") });
   appendShape(svg, "polyline", { points: listPositions(0).join(" ") });
   appendShape(svg, "circle", { cx: CURVE.right, cy: scaleValue(last.mean), r: 3 });
-  appendShape(svg, "text", { x: CURVE.left - 6, y: CURVE.top + 4, "text-anchor": "end" }, formatValue(high, 3));
-  appendShape(svg, "text", { x: CURVE.left - 6, y: CURVE.bottom, "text-anchor": "end" }, formatValue(low, 3));
+  // These labels are above and below the plot, because a margin beside it would cut the sign off a long value.
+  appendShape(svg, "text", { x: CURVE.left, y: CURVE.top - 6 }, formatValue(high, 3));
+  appendShape(svg, "text", { x: CURVE.left, y: CURVE.bottom + 14 }, formatValue(low, 3));
   appendShape(svg, "text", { x: CURVE.left, y: CURVE.height - 4 }, first === last ? "" : `round ${first.round}`);
   appendShape(svg, "text", { x: CURVE.right, y: CURVE.height - 4, "text-anchor": "end" }, `round ${last.round}`);
   return figure;
