@@ -82,11 +82,11 @@ impl Replay {
     /// Applies the recorded `step`, and checks its digests.
     pub(crate) fn repeat_step(&mut self, step: &Step) -> Result<(), LineageError> {
         let step_index = self.state.step_count;
-        if step.parent_digest != self.current.model.digest() {
-            return Err(LineageError::AlteredStep(step_index));
-        }
+        let parent_digest = self.current.model.digest();
+        // The event's own error is more precise: a deleted sum also changes the next step's parent.
         self.apply_event(&step.event)?;
         match step.event {
+            _ if step.parent_digest != parent_digest => Err(LineageError::AlteredStep(step_index)),
             _ if step.model_digest == self.current.model.digest() => Ok(()),
             Event::Sum { round } => Err(LineageError::Diverged {
                 round,

@@ -432,6 +432,15 @@ fn a_swapped_optimizer_is_named() {
 }
 
 #[test]
+fn a_sum_that_is_deleted_from_the_steps_is_named() {
+    let error = Run::with_sums(ADAM, 3).verify_edited(|steps| drop(steps.remove(3)));
+    assert_eq!(
+        error.to_string(),
+        "the lineage skips round 2: its next step is for round 3"
+    );
+}
+
+#[test]
 fn a_skipped_sum_is_named_however_it_is_recorded() {
     let mut run = Run::with_sums(ADAM, 1);
     let (outcome, _) = run.publish_round(&run.training.model().clone());
