@@ -177,6 +177,7 @@ Read these first. They explain most of the design.
 - [tenfold-phones](tenfold-phones.md): Ten times the phones, on separate machines
 - [test-timing](test-timing.md): Tests that pass on a loaded machine
 - [total-outage](total-outage.md): Recovering from an outage of all aggregators
+- [trainer-trial-0-5](trainer-trial-0-5.md): A trainer's trial of 0.5: every job of a training week
 - [training-reports](training-reports.md): Standard errors, learning curves and the privacy of a run
 - [two-folds](two-folds.md): Two folds instead of four
 - [unbiased-clipping](unbiased-clipping.md): Clipping without bias

@@ -365,6 +365,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-recovery-undoes-revocation](second-recovery-undoes-revocation.md): After two recoveries, an earlier `revoke --undo` cancelled a later revocation
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
 - [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
+- [server-wheel-builds-test-enclave](server-wheel-builds-test-enclave.md): The package onesum-server could not be installed
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
 - [short-missing-mount-aborts-round](short-missing-mount-aborts-round.md): A mount that was missing between two checks caused the automatic abort
 - [side-by-side-drops-revocations](side-by-side-drops-revocations.md): The side-by-side upgrade dropped every revocation
@@ -404,6 +405,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [take-over-ignores-listed-store](take-over-ignores-listed-store.md): A take-over ignored the listed bucket, and a published round was lost
 - [temporary-files-keep-keys](temporary-files-keep-keys.md): Killed commands left private keys in temporary files
 - [transfer-key-outlives-import](transfer-key-outlives-import.md): A replica's memory opened a recorded export of an erased link
+- [trial-reports-mislead](trial-reports-mislead.md): Three reports misled a trainer, and a simulation lacked `fetch_schema`
 - [trust-file-error-leaks-url-key](trust-file-error-leaks-url-key.md): A syntax error quoted the URL key
 - [trust-file-value-leaks-url-key](trust-file-value-leaks-url-key.md): An error quoted a mistyped URL key
 - [trust-text-as-path-prints-key](trust-text-as-path-prints-key.md): An error quoted a trust file's text, with the URL key
