@@ -125,6 +125,7 @@ Read these first. They explain most of the design.
 - [policies](policies.md): Policies
 - [process-lifetime](process-lifetime.md): Ending every node with its supervisor
 - [projection](projection.md): Projecting an update on every instruction set
+- [promise-check-0-5](promise-check-0-5.md): Checking the promises of release 0.5 from outside
 - [protocol-version-2](protocol-version-2.md): Two protocol versions in one set of types
 - [public-norm-proof](public-norm-proof.md): Format 3's proof: row commitments that replicas verify, and split seeds
 - [python-binding](python-binding.md): The Python binding
