@@ -260,6 +260,8 @@ async fn a_replica_with_an_earlier_or_empty_disk_joins_the_recovered_epoch_of_et
     service.kill_nodes(&ENCLAVES[3..]);
     fs::rename(&directory, &saved_directory).unwrap();
     fs::create_dir(&directory).unwrap();
+    // An aggregator would let the empty replica join meanwhile, and the command would have to be repeated.
+    service.kill_nodes(&AGGREGATORS);
     service.workspace.expect_success("recover task --force");
     wait_for_epoch(&mut service, 1).await;
 
