@@ -43,8 +43,9 @@ The other runs were on 32 vCPUs of AMD EPYC, one each. In `scenarios/overloaded-
 In the first run the other tasks alone exceeded the replicas' capacity, and the generator lacked slots, so the rows do not isolate the gain of the intervals. The second failed because refused phones
 reached the generator's timeout before the round closed. The third passed. The largest task's retries wait for the generator's slots, so real phones would retry sooner.
 
-## What is not met
+## What was not met
 
+[A later entry](replica-throughput.md) has the cause.
 `scenarios/fifty-tasks.toml` has not completed. Four runs had rounds of 50 to 72 s, so that ten would take under 15 minutes, and offered 900 to 1,650 uploads a second. All fell behind.
 
 | Run | Rounds checked, all exact | On time with a receipt | Receipt p99, s | Replica's peak, MB |
