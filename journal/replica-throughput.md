@@ -77,4 +77,19 @@ On separate machines, results then took 16 s at the median and up to 47 s, and 5
 | A round that was refused once stayed without an accumulator until its close | It is offered again as it grows, so the largest rounds get the memory first |
 | A finalizer that fed a round, or waited for its node's other decisions, showed no progress and lost its lease | Both count as progress |
 
+With these, fifty mixed tasks took 284,000 members without a refusal, at a p99 of 1.2 s and 49 MB. But the 22 rounds without an accumulator waited two to three minutes for their release.
+The first guess was the eviction order again. The logs show something else: before any fault, reads of batch files timed out after 10 s, while writes were fast and the stores used two of eight cores.
+A read took one of a store's eight permits twice, behind each task's listing of its batch files every 2 s. Listings now have their own permits, and become rarer with the task count.
+
 Paging sealed accumulators out to the launcher would remove the late feeds. It was not built: the votes on a release would then wait for a read from the host.
+
+## What stands in the way
+
+| Limit | Measurement |
+|---|---|
+| Memory, not cores, bounds the workers at full size | A verifier's batch takes 6.7 MB with its request, so three or four run. Batches of 20,000 values take 2.5 MB, and five to seven run |
+| The fixed cost of a batch | `cargo bench -p onesum-launcher --bench load` on the Xeon, under a load average of 100 to 160: a verifier takes 7.6 ms for each of 18 uploads and 12.6 ms for one, and a seed checker 4.7 and 6.7 ms |
+| One decision at a time | A round takes two decisions of three durable steps each, which was 75 ms in the profiled run |
+
+`scenarios/fifty-tasks.toml` has still not completed. A run of d39ab7b5 with 100 s rounds shared its host with builds, at a load average of 90 to 160, and was interrupted after 86 of its 500 rounds had been checked.
+Their sums were exact through seven kills, and no replica passed 25 MB. Its times say nothing about the service: etcd was as slow as the replicas.

@@ -41,6 +41,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 /// node has replaced its checkpoint by the next.
 const CHECKPOINT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Each further task adds this to the time between two listings of a task's batch files. A listing reads
+/// a directory for each commit, so those of fifty tasks would otherwise occupy the stores.
+const BATCH_CHECK_INTERVAL_PER_TASK: Duration = Duration::from_millis(200);
+
 /// Leaves the stores' threads and connections free for checkpoints while a backlog is deleted or copied.
 const CONCURRENT_CALL_COUNT: usize = 4;
 
@@ -204,7 +208,9 @@ impl Maintenance {
                 }
                 Err(error) => self.failures.report_failure("repair", &error),
             }
-            sleep(CHECKPOINT_CHECK_INTERVAL).await;
+            let task_count = (self.quorum.get_state()).map_or(0, |held| held.state().tasks.len());
+            let other_count = task_count.saturating_sub(1) as u32;
+            sleep(CHECKPOINT_CHECK_INTERVAL + BATCH_CHECK_INTERVAL_PER_TASK * other_count).await;
         }
     }
 

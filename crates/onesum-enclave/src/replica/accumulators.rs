@@ -23,7 +23,7 @@ const HEADROOM_BYTES: usize = 4_000_000;
 const MIN_HEADROOM_ROUND_COUNT: usize = 4;
 
 /// A closed round evicts an open one with at most this many members without waiting.
-const MAX_CHEAP_MEMBER_COUNT: usize = 256;
+const MAX_CHEAP_MEMBER_COUNT: usize = 1_000;
 
 /// A closed round waits for this many refusals. One that is not fed during twice as many has stalled.
 const MAX_REFUSAL_COUNT: u8 = 16;

@@ -25,6 +25,8 @@ use crate::{LabelCondition, Volume, VolumeLabel};
 
 /// Bounds the threads, and the content, that a hung disk can retain.
 const MAX_CONCURRENT_CALLS: usize = 8;
+/// A listing can take seconds, and every task repeats its own, so no other call queues behind them.
+const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// Each streaming transfer holds a thread and up to 6 MiB, for as long as its peer takes.
 const MAX_LARGE_STREAMS: usize = 128;
 /// Receipts and readiness wait for small blobs, so those never queue behind large ones.
@@ -37,6 +39,7 @@ const MAX_SMALL_BLOB_SIZE: usize = 64 << 10;
 pub(in crate::blob) struct DirectoryVolume {
     path: Arc<Path>,
     call_permits: Arc<Semaphore>,
+    listing_permits: Arc<Semaphore>,
     large_stream_permits: Arc<Semaphore>,
     small_stream_permits: Arc<Semaphore>,
 }
@@ -53,6 +56,7 @@ impl DirectoryVolume {
         Self {
             path: path.into(),
             call_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
+            listing_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LISTINGS)),
             large_stream_permits: Arc::new(Semaphore::new(MAX_LARGE_STREAMS)),
             small_stream_permits: Arc::new(Semaphore::new(MAX_SMALL_STREAMS)),
         }
@@ -83,15 +87,22 @@ impl DirectoryVolume {
         &self,
         call: impl FnOnce(&Path) -> Result<T, BackendError> + Send + 'static,
     ) -> Result<T, BackendError> {
-        let permit = self.call_permits.clone().acquire_owned().await;
         let path = self.path.clone();
-        run_blocking(move || {
-            // The thread holds the permit, because cancelling the caller does not stop the thread.
-            let _permit = permit;
-            call(&path)
-        })
-        .await
+        run_with_permit(&self.call_permits, move || call(&path)).await
     }
+}
+
+async fn run_with_permit<T: Send + 'static>(
+    permits: &Arc<Semaphore>,
+    call: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let permit = permits.clone().acquire_owned().await;
+    run_blocking(move || {
+        // The thread holds the permit, because cancelling the caller does not stop the thread.
+        let _permit = permit;
+        call()
+    })
+    .await
 }
 
 #[async_trait]
@@ -156,13 +167,29 @@ impl Backend for DirectoryBackend {
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
-        let directory = directory.to_owned();
-        self.run_call(move |files| files.list_blobs(&directory))
-            .await
+        let (files, directory) = (self.files.clone(), directory.to_owned());
+        let list_blobs = move || files.list_blobs(&directory);
+        run_with_permit(&self.volume.listing_permits, list_blobs).await
     }
 
     async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
         let name = name.clone();
         self.run_call(move |files| files.delete_blob(&name)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn listings_take_no_permit_of_other_calls() {
+        let directory = tempfile::tempdir().unwrap();
+        let backend = DirectoryVolume::new(directory.path()).open_directory_backend(None);
+        let call_permits = &backend.volume.call_permits;
+        let _permits = call_permits.acquire_many(MAX_CONCURRENT_CALLS as u32).await;
+        let timeout = std::time::Duration::from_secs(30);
+        let names = tokio::time::timeout(timeout, backend.list("batches")).await;
+        assert!(names.unwrap().unwrap().is_empty());
     }
 }
