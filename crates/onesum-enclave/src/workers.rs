@@ -16,7 +16,7 @@ use crate::memory_budget::{JobMemory, MemoryBudget};
 /// `RLIMIT_MEMLOCK` does not cover the stacks and small allocations of more.
 pub const MIN_WORKER_COUNT: usize = 3;
 
-/// The workers on a host with many cores. Their jobs share a [`MemoryBudget`], so large ones leave some idle.
+/// The workers on a host with many cores. Their jobs share a `MemoryBudget`, so large ones leave some idle.
 pub const MAX_WORKER_COUNT: usize = 8;
 
 /// A whole stack counts as locked memory.

@@ -89,7 +89,7 @@ impl Quorum {
     }
 
     /// Returns the members of `round` that the replica last reported.
-    pub(crate) fn get_progress(&self, replica_index: u8, round: RoundNumber) -> Option<MemberSet> {
+    pub fn get_progress(&self, replica_index: u8, round: RoundNumber) -> Option<MemberSet> {
         self.lock_observations(replica_index)
             .progress
             .get(&round)

@@ -409,6 +409,16 @@ async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again(
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let mut phones = cluster.fill_round(&node, 999).await;
+    // The restore also removes these members' batch files, so only the replicas can keep their seeds.
+    let quorum = node.state.upgrade().unwrap().task.quorum.clone();
+    wait_until_async("every replica has been fed", async || {
+        (0..4).all(|index| {
+            quorum
+                .get_progress(index, RoundNumber(1))
+                .is_some_and(|set| set.count == 999)
+        })
+    })
+    .await;
     let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let append = node.faults.inject_once(Fault::BlockBefore, is_append);
     tokio::join!(cluster.upload_all(&node, &last_phone), async {

@@ -67,6 +67,17 @@ impl Browser {
     }
 
     pub fn call_method(&mut self, method: &str, parameters: Value) -> Value {
+        loop {
+            let mut reply = self.send_call(method, parameters.clone());
+            // A click on a link replaces the page at some later time, and ends the call that is then running.
+            if reply["error"]["message"] != "Inspected target navigated or closed" {
+                assert!(reply["error"].is_null(), "{method}: {reply}");
+                return reply["result"].take();
+            }
+        }
+    }
+
+    fn send_call(&mut self, method: &str, parameters: Value) -> Value {
         self.call_count += 1;
         let mut request = json!({"id": self.call_count, "method": method, "params": parameters});
         if let Some(session_id) = &self.session_id {
@@ -77,10 +88,9 @@ impl Browser {
             let mut frame = Vec::new();
             self.replies.read_until(0, &mut frame).unwrap();
             assert_eq!(frame.pop(), Some(0), "the browser exited");
-            let mut message: Value = serde_json::from_slice(&frame).unwrap();
+            let message: Value = serde_json::from_slice(&frame).unwrap();
             if message["id"] == self.call_count {
-                assert!(message["error"].is_null(), "{method}: {message}");
-                return message["result"].take();
+                return message;
             }
             if message["method"] == "Runtime.exceptionThrown"
                 || message["params"]["entry"]["level"] == "error"
