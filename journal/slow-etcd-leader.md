@@ -37,3 +37,6 @@ Every device got its receipt and every sum was exact, in each run. These are the
 | Destroyed | 1.8 s | 1.7; 18.9; 19.5 s |
 
 The target of 5 s is for full-size uploads on an idle machine, and these runs do not measure that. A power loss in this test keeps the writes that were not synced.
+
+The first version of the scrapes stopped all commits over a link of 20 kB/s, which `test_ledger_links.py` showed. A congested link also makes reads slow, so each aggregator
+fetched 120 kB from each member, which kept the link congested. A node now scrapes only while its round trip to most members is at most 20 ms.

@@ -21,7 +21,8 @@ pub fn run_seeds(
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(job_count.map_or(0, NonZeroUsize::get))
         .build()?;
-    let groups = split_into_groups(seeds);
+    // The later groups have the longest scripts, so they start first.
+    let groups = Vec::from_iter(split_into_groups(seeds)).into_iter().rev();
     let add_report = |report: SeedReport| {
         let mut summary = summary.lock();
         if !report.violations.is_empty() {
