@@ -50,7 +50,7 @@ For speed, the verifier runs with library implementations of BLAKE3 and Ed25519.
 
 ## Runs
 
-All ran debug builds on a shared machine with a load average of 50 to 290, so they say nothing about speed.
+All ran debug builds on a shared machine with a load average of 40 to 520, so they say nothing about speed.
 
 | Code | Run | Uploads | Phones' checks | Sums | Aborts | Faults and changes |
 |---|---|--:|--:|--:|--:|--:|
@@ -58,9 +58,15 @@ All ran debug builds on a shared machine with a load average of 50 to 290, so th
 | 3104aaf8 | Each change is killed at a random time and repeated; a joined aggregator; rotations without one zone; restores of the first backup; every host lost | 89,562 | 1,840 | 53 | 22 | 64 |
 | 3b6f7c5a | Random kills and pauses during all steps; four replicas that grow to six; every host lost | 39,252 | 879 | 23 | 11 | 90 |
 | bbf7d9ce | Standard, until its time limit after 15 steps | 56,742 | 1,261 | 38 | 19 | 46 |
+| bb19de12 | Standard, but a fault of the campaign skipped the retirement | 48,130 | 1,185 | 27 | 18 | 55 |
+| bb19de12 | Random kills and pauses; four replicas that grow to six; a joined aggregator; rotations without one zone. It ended before its restores. | 53,734 | 1,214 | 37 | 10 | 111 |
+| **bb19de12** | **Standard, all 20 steps: passed** | 30,199 | 856 | 17 | 25 | 57 |
+
+The last run took 437 s, and had 27,007 receipts and 409 lies. Its aborts were 22 rounds that the operator had closed or retired under the floor, and 3 that were lost with the ledger or the stores. Its recovery gave each task a gap.
+No replica passed 13 MB. Outside the three losses of storage, receipts never paused for over 3.6 s.
 
 Every abort had one of the causes that P2 permits. **No run broke P1 to P10,** except that a task which no backup had was lost with every host, and its open round got no outcome.
-One more standard run of 3104aaf8 ended at the last finding below, after 43 rounds that passed.
+One more standard run of 3104aaf8 ended when `recover` refused, as described below, after 43 rounds that passed.
 
 ## Findings
 
@@ -74,12 +80,15 @@ One more standard run of 3104aaf8 ended at the last finding below, after 43 roun
 | [The check for a reboot did not bind the replicas' votes](bugs/reboot-during-a-decision.md); found by reading | Fixed |
 | The manual omitted `abort` after the loss of every store, the removal of a revoked aggregator from `nodes.toml`, and a moved etcd member's old URL | Fixed |
 | For about 2 s after the status of one task names a halt, `recover` can refuse and advise `--force` | Open; a repeat works |
+| Within eight rounds of a growth to six, the loss of two of the first four replicas pauses uploads, as the manual says. If the roster changes meanwhile, devices report a rollback and advise `onesum recover`, which would void the rounds. | Open; outcomes resumed when the replicas returned |
 
 **Wrong guesses.** Hundreds of devices with a reservation got `round_closed`, which looked like an early close that strands them. In the samples, the overloaded load generator had started them 3 to 15 s late, or the lying replica had delayed them.
+Six devices that were on time did miss their round in the two standard runs of bb19de12, each while a zone was cut off.
 A "second outcome" was a phone's report of the gap, for a round whose certificate had been lost with every host.
 
 ## What was not checked
 
 - P3 only as clients see it: the campaign does not ask the replicas for a second set. The lying replica signs nothing false with its own keys.
 - Bodies over 1 MiB, spilling, overload, slow links, load balancers, S3, SQLite, noise, the mobile clients and migration.
+- The fixes of the hidden error and the reservations have their own tests. The later runs did not aim at them.
 - Reverted snapshots, which are a known issue.
