@@ -83,7 +83,7 @@ One more standard run of 3104aaf8 ended when `recover` refused, as described bel
 | Within eight rounds of a growth to six, the loss of two of the first four replicas pauses uploads, as the manual says. If the roster changes meanwhile, devices report a rollback and advise `onesum recover`, which would void the rounds. | Open; outcomes resumed when the replicas returned |
 
 **Wrong guesses.** Hundreds of devices with a reservation got `round_closed`, which looked like an early close that strands them. In the samples, the overloaded load generator had started them 3 to 15 s late, or the lying replica had delayed them.
-Six devices that were on time did miss their round in the two standard runs of bb19de12, each while a zone was cut off.
+Six devices that were on time did miss their round in the two standard runs of bb19de12, one while a zone was cut off and five during a partial partition.
 A "second outcome" was a phone's report of the gap, for a round whose certificate had been lost with every host.
 
 ## What was not checked
