@@ -12,9 +12,6 @@ use onesum_protocol::RoundNumber;
 
 use crate::http::get_file_size;
 
-/// How `write_file_atomically` names a file before the rename.
-const TEMPORARY_PREFIX: &str = ".tmp";
-
 /// Far longer than an HTTP stack waits for the next byte.
 const MAX_DOWNLOAD_IDLE_TIME: Duration = Duration::from_secs(300);
 
@@ -112,9 +109,10 @@ impl RoundStore {
         Ok(())
     }
 
-    /// Deletes what a process left when it was killed during a write. The caller holds the lock.
+    /// Deletes what a process left when it was killed during a write. A write in progress keeps its file.
     pub(crate) fn delete_temporary_files(&self) -> Result<(), FileError> {
-        self.delete_with_prefix(TEMPORARY_PREFIX)
+        onesum_fs::remove_abandoned_files(&self.directory)
+            .map_err(|cause| FileError::new("read", &self.directory, cause))
     }
 
     fn delete_with_prefix(&self, prefix: &str) -> Result<(), FileError> {
@@ -134,5 +132,22 @@ impl RoundStore {
                 .collect::<std::io::Result<_>>()
         };
         list().map_err(|cause| FileError::new("read", &self.directory, cause))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_temporary_file_of_a_dead_writer_is_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RoundStore::create(directory.path().into()).unwrap();
+        let destination = directory.path().join("enrolment");
+        let file = onesum_fs::TemporaryFile::create(&destination).unwrap();
+        fs::write(directory.path().join(".tmp-onesum-0-abandoned"), "").unwrap();
+        store.delete_temporary_files().unwrap();
+        file.replace_destination().unwrap();
+        assert_eq!(store.list_names().unwrap(), ["enrolment"]);
     }
 }

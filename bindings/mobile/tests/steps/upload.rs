@@ -229,7 +229,7 @@ fn preparation_that_was_killed_is_cleaned_up_and_repeatable() {
     app.prepare(ROUND, &generate_update(1)).unwrap();
     fs::rename(
         app.build_task_path("2.upload"),
-        app.build_task_path(".tmpA1b2C3"),
+        app.build_task_path(".tmp-onesum-0-1.upload"),
     )
     .unwrap();
     assert_eq!(app.launch().list_uploads(), Ok(vec![]));
