@@ -7,7 +7,7 @@ checkpoints, finalization and the validation kernels have changed since. Each wa
 
 ## Method
 
-[performance.md](../docs/performance.md#targets) has the commands. Each of the three series ran on a fresh, otherwise idle virtual machine with 32 vCPUs of
+`docs/performance.md` at commit 8d1ed97 has the commands. Each of the three series ran on a fresh, otherwise idle virtual machine with 32 vCPUs of
 AMD EPYC (Zen 3, AVX2) and 128 GB, with Linux 6.18 and etcd 3.4.23, and without a warm-up. f86b687 ran its own `full-size.toml` with
 `--set 'cluster.backend="cluster"'`, so without models or faulty phones. Every run is below, in order. All 18 sums were exact, and no faulty phone was accepted.
 

@@ -45,3 +45,44 @@ Finalization took 0.81 s to add the checkpoints, 0.26 s for the release, 0.39 s 
 
 **What that says.** Only the replicas were busy. They took 59 ms for each member, against 27 ms in their benchmark, because 26 aggregators make batches of one or two uploads.
 A typical receipt mostly waits for the commit interval, which is a trade against the checkpoints' 117 GB.
+
+## After it
+
+This is the first round of [run A2](zones-at-scale.md), with the service of commit 29cc1032: 27,581 members on the same layout. These machines lost about half as much time to their hosts, which is part of every gain below.
+
+| Time | Measured | Limit, as above |
+|---|--:|--:|
+| The round, to its result | 182.1 s | 180.3 s |
+| The replicas' work, on 24 workers | 26 s | |
+| Close to result | 1.44 s | 0.3 s |
+| A typical receipt | 1.00 s | 0.11 s |
+
+| Seconds after the first upload | 50% | 90% | All |
+|---|--:|--:|--:|
+| Uploads: last byte | 89.5 | 151.0 | 178.8 |
+| Uploads: verdict | 90.5 | 151.9 | 179.1 |
+| Aggregators: last verdict | 179.0 | 179.1 | 179.1 |
+| The round closes; has its result | | | 178.8; 180.2 |
+
+| Mean seconds from last byte to verdict | All | Check | Certify | Wait for the commit | Add and store | Append | Watermark |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 1.00 | 0.00 | 0.15 | 0.50 | 0.24 | 0.02 | 0.08 |
+| Slowest 1% | 2.22 | 0.01 | 0.30 | 0.76 | 0.71 | 0.12 | 0.32 |
+| The far aggregators | 1.47 | 0.00 | 0.27 | 0.46 | 0.42 | 0.13 | 0.18 |
+
+Finalization took 0.86 s to add the checkpoints, 0.10 s for the release, 0.18 s to unmask, 0.20 s to store the sum and 0.06 s to decide.
+
+| Share of the cores, until 90% of the verdicts | Computing | Sending: kernel and tunnel | Disk | Taken by the host | Waiting | For |
+|---|--:|--:|--:|--:|--:|---|
+| 26 aggregators x 4 cores | 3% | 23% | 0% | 9% | 64% | Phones' bytes |
+| 6 replicas x 4 | 16% | 5% | 0% | 5% | 73% | Batches |
+| 6 stores x 4 | 2% | 19% | 2% | 9% | 68% | Checkpoints |
+| 3 etcd members x 2 | 6% | 13% | 1% | 6% | 75% | Commits |
+
+69% of the slowest receipts were at the two far aggregators, and 17% at one near aggregator. The busiest machine lost 42% of its time to its host.
+
+**What stands in the way.** The machines mostly wait, and the phones' schedule sets the round's length. A receipt is nine times its limit, because half of it is the wait for the commit interval,
+and a shorter interval would multiply the 130 GB of checkpoints. The result is five times its limit. Adding the checkpoints is 60% of that, and the round also closes about 0.6 s after the deadline that phones were last told.
+
+On one host, at the half rate, an update costs 1.02 times the CPU of release 0.4.0, against a target of 0.65. The three pairs gave 63.2, 62.7 and 61.6 ms against 69.9, 61.3 and 61.3.
+The replicas and their launchers fell from 47.5 to 29.2 ms, and the target leaves them about 6. The aggregators stayed at 27 ms, although they now run without resident staging.

@@ -2,7 +2,7 @@
 
 Hardware: AMD EPYC virtual machines on a tunnelled network with a 60,000-byte MTU. The tunnels use the
 machines' own cores. The load is `scenarios/full-size.toml` unless stated, and
-[docs/performance-cluster.md](../docs/performance-cluster.md) has the topology and the current figures.
+`docs/performance-cluster.md` at commit 3104aaf8 has the topology and later figures.
 Every comparison below is of single runs on machines whose speed varies, so only large differences count.
 
 ## Sizing

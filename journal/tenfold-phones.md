@@ -76,7 +76,7 @@ Run 9 misses its targets of 99.9% and 2.5 s, and I did not find why. Its servers
 
 ## Run 10: 40,000 phones under faults
 
-Four consecutive rounds at bfbf9ab. [docs/performance-cluster.md](../docs/performance-cluster.md) has the machines and the tables of runs 10 to 12. Each ran once, and passed with exact sums.
+Four consecutive rounds at bfbf9ab. `docs/performance-cluster.md` at commit 3104aaf8 has the machines and the tables of runs 10 to 12. Each ran once, and passed with exact sums.
 
 - **The clean round had the second worst p99, 4.2 s.** All 15 generators saw 3.4 to 4.8 s, so the cause was at a server. One aggregator lost up to 2.3 of its 4 cores to its host, and took in 50 to 150 MB/s for over a minute.
   It refused 647 requests, and the others none. Admission thus moved the load, but the uploads that were already there waited.

@@ -5,7 +5,7 @@ Protocol version 2 validates each upload before its receipt. Its kernels had bee
 ## Method
 
 f86b687 (version 1) and 140c31d alternated three times, without a warm-up, on an otherwise idle virtual machine with 32 vCPUs of
-AMD EPYC (Zen 3, AVX2) and 128 GB. [performance.md](../docs/performance.md#targets) has the commands. Both used the cluster backend.
+AMD EPYC (Zen 3, AVX2) and 128 GB. `docs/performance.md` at commit 8d1ed97 has the commands. Both used the cluster backend.
 Only version 2's scenario has models and 1% faulty phones, which would abort a version 1 round. After each simulation, the three
 microbenchmarks ran at the same time. Cells are medians and ranges. All twelve sums were exact.
 
