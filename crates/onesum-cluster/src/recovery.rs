@@ -10,6 +10,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_admin::{Admin, OwnerRecords};
 use onesum_protocol::Task;
@@ -29,6 +30,9 @@ use crate::owners::{read_request, store_request};
 use crate::readiness::Prober;
 use crate::storage_plan::build_store_address;
 use crate::{ClusterError, Deployment, Role, layout};
+
+const HALT_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const HALT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The choices of a recovery.
 #[derive(Clone, Debug, Default)]
@@ -212,24 +216,35 @@ impl Deployment {
         }
     }
 
+    /// Each aggregator notices a halt by itself. So if one reports it, the others get some time to agree.
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
-        for placement in self.spec.topology.select_nodes(Role::Aggregator) {
-            let node = self.spec.describe_node(placement)?;
-            let status = prober.fetch_status(&node).await;
-            let has_halted_task = status
-                .iter()
-                .flat_map(|status| &status.tasks)
-                .any(|task| task.is_halted);
-            if !has_halted_task && prober.probe_aggregator(&node).await.is_ok() {
-                return Err(ClusterError::NotHalted(node.name));
+        let deadline = tokio::time::Instant::now() + HALT_AGREEMENT_TIMEOUT;
+        loop {
+            let (mut refusal, mut is_halt_reported) = (None, false);
+            for placement in self.spec.topology.select_nodes(Role::Aggregator) {
+                let node = self.spec.describe_node(placement)?;
+                let status = prober.fetch_status(&node).await;
+                let has_halted_task = status
+                    .iter()
+                    .flat_map(|status| &status.tasks)
+                    .any(|task| task.is_halted);
+                is_halt_reported |= has_halted_task;
+                if !has_halted_task && prober.probe_aggregator(&node).await.is_ok() {
+                    refusal.get_or_insert(ClusterError::NotHalted(node.name));
+                } else if status.is_some_and(|status| status.has_ledger_mismatch) {
+                    // A new epoch would erase the replicas' evidence of what the ledger has lost.
+                    return Err(refusal.unwrap_or(ClusterError::RestoreRequired(node.name)));
+                }
             }
-            // A new epoch would erase the replicas' evidence of what the ledger has lost.
-            if status.is_some_and(|status| status.has_ledger_mismatch) {
-                return Err(ClusterError::RestoreRequired(node.name));
+            match refusal {
+                None => return Ok(()),
+                Some(_) if is_halt_reported && tokio::time::Instant::now() < deadline => {
+                    tokio::time::sleep(HALT_POLL_INTERVAL).await;
+                }
+                Some(error) => return Err(error),
             }
         }
-        Ok(())
     }
 }
 
