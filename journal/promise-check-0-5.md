@@ -79,7 +79,7 @@ One more standard run of 3104aaf8 ended when `recover` refused, as described bel
 | [A round that a fault had extended granted no further reservations](bugs/extended-round-keeps-quota.md) | Fixed |
 | [The check for a reboot did not bind the replicas' votes](bugs/reboot-during-a-decision.md); found by reading | Fixed |
 | The manual omitted `abort` after the loss of every store, the removal of a revoked aggregator from `nodes.toml`, and a moved etcd member's old URL | Fixed |
-| For about 2 s after the status of one task names a halt, `recover` can refuse and advise `--force` | The command now waits up to 15 s for the other aggregators, if one reports the halt. A system test had met the race. |
+| For about 2 s after the status of one task names a halt, `recover` can refuse and advise `--force` | The command now waits up to 15 s for the other aggregators, if one refuses uploads. A system test had met the race. |
 | Within eight rounds of a growth to six, the loss of two of the first four replicas pauses uploads, as the manual says. If the roster changes meanwhile, devices report a rollback and advise `onesum recover`, which would void the rounds. | Open; outcomes resumed when the replicas returned |
 
 **Wrong guesses.** Hundreds of devices with a reservation got `round_closed`, which looked like an early close that strands them. In the samples, the overloaded load generator had started them 3 to 15 s late, or the lying replica had delayed them.

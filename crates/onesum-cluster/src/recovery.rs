@@ -216,7 +216,7 @@ impl Deployment {
         }
     }
 
-    /// Each aggregator notices a halt by itself. So if one reports it, the others get some time to agree.
+    /// Each aggregator notices a halt by itself. So if one refuses uploads, the others get some time to agree.
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
         let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
         let deadline = tokio::time::Instant::now() + HALT_AGREEMENT_TIMEOUT;
@@ -229,10 +229,12 @@ impl Deployment {
                     .iter()
                     .flat_map(|status| &status.tasks)
                     .any(|task| task.is_halted);
-                is_halt_reported |= has_halted_task;
                 if !has_halted_task && prober.probe_aggregator(&node).await.is_ok() {
                     refusal.get_or_insert(ClusterError::NotHalted(node.name));
-                } else if status.is_some_and(|status| status.has_ledger_mismatch) {
+                    continue;
+                }
+                is_halt_reported |= status.is_some();
+                if status.is_some_and(|status| status.has_ledger_mismatch) {
                     // A new epoch would erase the replicas' evidence of what the ledger has lost.
                     return Err(refusal.unwrap_or(ClusterError::RestoreRequired(node.name)));
                 }
