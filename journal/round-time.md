@@ -86,3 +86,4 @@ and a shorter interval would multiply the 130 GB of checkpoints. The result is f
 
 On one host, at the half rate, an update costs 1.02 times the CPU of release 0.4.0, against a target of 0.65. The three pairs gave 63.2, 62.7 and 61.6 ms against 69.9, 61.3 and 61.3.
 The replicas and their launchers fell from 47.5 to 29.2 ms, and the target leaves them about 6. The aggregators stayed at 27 ms, although they now run without resident staging.
+For floats, commit bb19de12 gave 40.2, 40.2 and 44.9 ms against 49.4, 45.7 and 45.0: 0.88 times, against a target of 0.55. The replicas and their launchers take 22.5 ms of the 25 that the target allows.
