@@ -68,6 +68,12 @@ The curve's other points are one round each of the small tasks at a62c14e0, on n
 | 599,953 | Passed: 426,569 members, 99.96% on time, a p99 of 1.38 s. Results took 1.3 s at the median and up to 51 s. |
 | 899,822 | Overloaded, and stopped. Seven of the nine logs were fetched, and the curve scales their 2,418 a second to nine. |
 
+## C: fifty tasks on one host
+
+`scenarios/fifty-tasks.toml` passed at a62c14e0 with 100 s rounds, on 32 vCPUs with AVX-512. All 500 sums were exact, through 27 kills, eight reshapes and five retirements. Every on-time phone of the created tasks got a receipt,
+and a replica peaked at 26 MB. Its latencies were poor: a receipt's p99 was 6.7 s, and the slowest result took 95 s. In one sample the machine was 9% idle and lost 20% to its host, with the generator and the fault harness on it.
+I did not separate that from the kills.
+
 ## What stands in the way
 
 - **The fixed cost of a batch and of a commit.** Fifty tasks on ten nodes make batches of a few uploads. Going from mixed to small tasks took a replica only from about 4 cores to 3.4, and 600,000 phones cost it little more than 400,000.
