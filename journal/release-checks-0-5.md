@@ -10,6 +10,7 @@ All ran on one shared 32-core machine, on the last commits. [The check of the pr
 | Each of the 19 fuzz targets, for 4 minutes | No failure |
 | `make demo` on a fresh clone | Passed |
 | An upgrade of seven hosts that 8d1ed97 wrote, with an unfinished round | Passed |
+| `faults-cluster`, beside other tests | No check of the service failed in 50 rounds. The generator made 92 of 90,000 phones late |
 | The soak, and `scripts/test-mutations` | **Not run** |
 
 In seed 500428, at a1bfb7d0, a device submits to a reshaped round while the aggregators restart. It gets "the update has 3 values, but the task's dimension is 6", and no receipt.

@@ -91,5 +91,5 @@ Paging sealed accumulators out to the launcher would remove the late feeds. It w
 | The fixed cost of a batch | `cargo bench -p onesum-launcher --bench load` on the Xeon, under a load average of 100 to 160: a verifier takes 7.6 ms for each of 18 uploads and 12.6 ms for one, and a seed checker 4.7 and 6.7 ms |
 | One decision at a time | A round takes two decisions of three durable steps each, which was 75 ms in the profiled run |
 
-`scenarios/fifty-tasks.toml` has still not completed. A run of d39ab7b5 with 100 s rounds shared its host with builds, at a load average of 90 to 160, and was interrupted after 86 of its 500 rounds had been checked.
+`scenarios/fifty-tasks.toml` [completed later](zones-at-scale.md), and not on this host. A run of d39ab7b5 with 100 s rounds shared its host with builds, at a load average of 90 to 160, and was interrupted after 86 of its 500 rounds had been checked.
 Their sums were exact through seven kills, and no replica passed 25 MB. Its times say nothing about the service: etcd was as slow as the replicas.

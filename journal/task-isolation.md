@@ -46,7 +46,7 @@ reached the generator's timeout before the round closed. The third passed. The l
 ## What was not met
 
 [A later entry](replica-throughput.md) has the cause.
-`scenarios/fifty-tasks.toml` has not completed. Four runs had rounds of 50 to 72 s, so that ten would take under 15 minutes, and offered 900 to 1,650 uploads a second. All fell behind.
+`scenarios/fifty-tasks.toml` did not complete until [the replicas were tuned](replica-throughput.md). Four runs had rounds of 50 to 72 s, so that ten would take under 15 minutes, and offered 900 to 1,650 uploads a second. All fell behind.
 
 | Run | Rounds checked, all exact | On time with a receipt | Receipt p99, s | Replica's peak, MB |
 |---|--:|--:|--:|--:|
