@@ -13,6 +13,8 @@ use crate::{
 /// The limit on the size of an encoded policy, which is part of every state of the log.
 pub const MAX_POLICY_BYTES: usize = 32 << 10;
 
+const VERSIONS_PER_RECOVERY: u64 = 1_000_000_000;
+
 /// One version of a deployment's policy.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
@@ -147,9 +149,12 @@ impl Trust {
 
     /// Returns the next version of the policy under the last link, without a change. The first version has
     /// the trust file's receipt keys and the delegate of the genesis.
+    ///
+    /// Versions continue above those that a recovery may have lost, since devices fetch only a higher one.
     pub fn draft_policy(&self) -> Policy {
         let link_digest = self.task.link_digest().unwrap_or_default();
-        let version = self.policy_version().saturating_add(1);
+        let recovery_base = u64::from(self.task.recovery_count()) * VERSIONS_PER_RECOVERY;
+        let version = self.policy_version().max(recovery_base).saturating_add(1);
         match self.policy().cloned() {
             Some(policy) => Policy {
                 link_digest,

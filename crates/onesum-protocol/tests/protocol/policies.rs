@@ -120,7 +120,8 @@ fn no_chain_with_the_link_of_a_device_s_policy_lowers_it() {
     }
     let recovered = FIXTURE.recover(None, 1);
     assert_eq!(advance(&second, &recovered), 2);
-    assert_eq!(advance(&second, &recovered.set_policy(|_| ())), 1);
+    let restarted = recovered.set_policy(|policy| policy.version = 1);
+    assert_eq!(advance(&second, &restarted), 1);
 
     let current = second
         .change_roster(None, replace_owners)
@@ -157,4 +158,15 @@ fn a_retired_key_s_receipts_count_only_up_to_its_last_round() {
         [&FIXTURE.trust, &rotated.trust].map(|trust| is_valid(trust, new_key, 2)),
         [false, true]
     );
+}
+
+#[test]
+fn a_policy_after_a_recovery_has_a_higher_version_than_each_that_the_recovery_lost() {
+    let mut lost = FIXTURE.set_policy(|_| ()).set_policy(|_| ());
+    for recovery_count in 1..=2 {
+        let next = FIXTURE.recover(None, recovery_count).set_policy(|_| ());
+        assert!(next.trust.policy_version() > lost.trust.policy_version());
+        lost = next.set_policy(|_| ());
+        assert_eq!(lost.trust.policy_version(), next.trust.policy_version() + 1);
+    }
 }
