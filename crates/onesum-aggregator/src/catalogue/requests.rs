@@ -1,6 +1,7 @@
 //! The catalogue as devices read it, and a delegate's requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
@@ -19,6 +20,9 @@ use crate::error::Result;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 
+/// A node that has lost its ledger must not serve a task's former spec, or a name's former task.
+const MAX_ENTRY_AGE: Duration = Duration::from_millis(500);
+
 /// Fails if this node cannot serve the task beside its others.
 pub(crate) type CapacityCheck = Box<dyn Fn(Trust) -> Result<()> + Send + Sync>;
 
@@ -35,11 +39,19 @@ pub(crate) struct CatalogueRequests {
 impl CatalogueRequests {
     /// Returns a head and the records that include every change which finished before this call.
     pub async fn refresh_records(&self) -> RequestResult<(Arc<Head>, Arc<LoadedRecords>)> {
+        self.load_records(self.view.refresh()).await
+    }
+
+    /// Returns the head that `read_head` gives, and records that are as recent.
+    async fn load_records(
+        &self,
+        read_head: impl Future<Output = Result<Arc<Head>, StateError>>,
+    ) -> RequestResult<(Arc<Head>, Arc<LoadedRecords>)> {
         // Only the replicas and the stores can show that the ledger has lost a task.
         if !self.lifecycle.is_started() {
             return Err(Unready::LedgerUnchecked.into());
         }
-        let head = apply_storage_timeout(self.view.refresh()).await??;
+        let head = apply_storage_timeout(read_head).await??;
         let is_current = |loaded: &LoadedRecords| loaded.version >= head.catalogue_version;
         let loaded = self.wait_for_records(is_current).await?;
         Ok((head, loaded))
@@ -73,10 +85,10 @@ impl CatalogueRequests {
         })
     }
 
-    /// Every device calls this, so a task that has not ended is served from memory.
+    /// Every device calls this, so a task that has not ended is served from a view of up to [`MAX_ENTRY_AGE`].
     pub async fn find_task(&self, name_or_id: &str) -> RequestResult<TaskEntry> {
-        let cached = (self.view.head().zip(self.records.borrow().clone()))
-            .and_then(|(head, loaded)| find_entry(&head, &loaded, name_or_id));
+        let (head, loaded) = (self.load_records(self.view.refresh_if_older(MAX_ENTRY_AGE))).await?;
+        let cached = find_entry(&head, &loaded, name_or_id);
         if let Some(entry) = cached.filter(|entry| entry.state != TaskPhase::Ended) {
             return Ok(entry);
         }
