@@ -3,7 +3,7 @@
 //! Nothing in the directory is trusted. A bundle is read only if `sum.npy` has the values of the result
 //! file, so the values that a user loads are the ones that an audit checks.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -117,12 +117,7 @@ impl Bundle {
             };
         let manifest = read_optional(MANIFEST_FILE, MAX_SMALL_FILE_BYTES)?
             .ok_or_else(|| BundleError::NotABundle(directory.into()))?;
-        let Manifest { version, round } = parse_versioned_json(
-            &directory.join(MANIFEST_FILE),
-            &manifest,
-            "bundle manifest",
-            Version::V3 as u32,
-        )?;
+        let Manifest { version, round } = parse_manifest(directory, &manifest)?;
         if version > 1 && task.version() == Version::V1 {
             return Err(MigrationRequired.into());
         }
@@ -183,19 +178,9 @@ impl Bundle {
         {
             return Err(BundleError::WorkingDirectory(directory.into()).into());
         }
-        let names = fs::read_dir(directory).and_then(|entries| {
-            entries
-                .map(|entry| Ok(entry?.file_name()))
-                .collect::<io::Result<Vec<_>>>()
-        });
-        let is_replaceable = match names {
-            Ok(names) => {
-                let is_bundle = names.iter().any(|name| name == MANIFEST_FILE)
-                    && names
-                        .iter()
-                        .all(|name| FILE_NAMES.iter().any(|known| name == known));
-                names.is_empty() || is_bundle
-            }
+        let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let is_replaceable = match entries {
+            Ok(entries) => entries.is_empty() || is_bundle(directory, &entries),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => true,
             Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => false,
             Err(cause) => return Err(FileError::new("read", directory, cause).into()),
@@ -254,6 +239,24 @@ impl Bundle {
         Ok(replace_directory(directory, files, sum.as_deref())
             .map_err(|cause| FileError::new("write", directory, cause))?)
     }
+}
+
+/// Whether `entries`, which are all those of `directory`, are the files of one round. Names alone could be another
+/// program's.
+fn is_bundle(directory: &Path, entries: &[DirEntry]) -> bool {
+    let is_bundle_file = |entry: &DirEntry| {
+        FILE_NAMES.iter().any(|name| entry.file_name() == *name)
+            && entry.file_type().is_ok_and(|kind| kind.is_file())
+    };
+    let read = |name| read_file(&directory.join(name), MAX_SMALL_FILE_BYTES).ok();
+    entries.iter().all(is_bundle_file)
+        && read(MANIFEST_FILE).is_some_and(|bytes| parse_manifest(directory, &bytes).is_ok())
+        && read(OUTCOME_FILE).is_some_and(|bytes| decode_outcome(&bytes).is_ok())
+}
+
+fn parse_manifest(directory: &Path, bytes: &[u8]) -> Result<Manifest, FileError> {
+    let path = directory.join(MANIFEST_FILE);
+    parse_versioned_json(&path, bytes, "bundle manifest", Version::V3 as u32)
 }
 
 /// The outcome is unverified. [`Bundle::audit`] verifies the same bytes.

@@ -10,7 +10,7 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber,
-    SignatureError, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Witness,
+    SignatureError, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Version, Witness,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -442,11 +442,13 @@ impl Client {
         outcome: &VerifiedOutcome,
     ) -> Result<ResultFiles, ClientError> {
         let encode = |outcome: &VerifiedOutcome| Bytes::from(outcome.certificate().to_bytes());
-        let epochs = (self
-            .get_latest_trust()
-            .task
-            .for_round(outcome.outcome().round()))
-        .to_chain();
+        let task = &self.get_latest_trust().task;
+        let epochs = match outcome.outcome().version {
+            // Only the latest chain has the policy, which lists the keys of the round's receipts.
+            Version::V3 => task.to_chain(),
+            // A trust file from before the migration cannot verify a link.
+            Version::V1 | Version::V2 => task.for_round(outcome.outcome().round()).to_chain(),
+        };
         Ok(ResultFiles {
             epochs: (!epochs.is_empty()).then(|| epochs.to_bytes().into()),
             outcome: encode(outcome),

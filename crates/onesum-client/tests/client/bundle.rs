@@ -3,14 +3,15 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_client::{Bundle, BundleError, ClientError, RoundResult, npy};
+use onesum_client::{Bundle, BundleError, ClientError, RoundResult, Wait, npy};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{
-    Digest, Document, Linked, MemberList, Outcome, RoundNumber, SumBinding, Verdict, Vote,
+    Digest, Document, Linked, MemberList, Outcome, RoundNumber, Signed, SigningKey, SumBinding,
+    Verdict, Vote,
 };
 use tempfile::TempDir;
 
-use crate::mock::{FinishedRound, PUBLISHED_DIMENSION, get_published_round};
+use crate::mock::{FinishedRound, Mock, PUBLISHED_DIMENSION, get_published_round};
 
 struct Scenario {
     fixture: Fixture,
@@ -320,4 +321,54 @@ fn a_path_through_a_missing_directory_replaces_no_other_files() {
         Err(ClientError::Bundle(BundleError::Occupied(_)))
     ));
     assert_eq!(fs::read(scenario.get_path("notes.txt")).unwrap(), b"keep");
+}
+
+#[test]
+fn files_that_only_have_a_bundle_s_names_are_never_replaced() {
+    let manifest = r#"{"version": 3, "round": 2}"#;
+    for files in [
+        &[("bundle.json", r#"{"name": "another program"}"#)][..],
+        &[("bundle.json", manifest), ("sum.npy", "keep")],
+        &[("bundle.json", "keep"), ("outcome.bin", "keep")],
+        &[("bundle.json", manifest), ("outcome.bin", "keep")],
+    ] {
+        let scenario = Scenario::new();
+        fs::remove_dir_all(scenario.get_path("")).unwrap();
+        fs::create_dir(scenario.get_path("")).unwrap();
+        for (name, text) in files {
+            fs::write(scenario.get_path(name), text).unwrap();
+        }
+        let result = scenario.write(get_published_round());
+        assert!(
+            matches!(result, Err(ClientError::Bundle(BundleError::Occupied(_)))),
+            "{files:?}"
+        );
+    }
+
+    let scenario = Scenario::new();
+    fs::create_dir(scenario.get_path("opening.bin")).unwrap();
+    fs::write(scenario.get_path("opening.bin/notes.txt"), "keep").unwrap();
+    scenario.write(get_published_round()).unwrap_err();
+    assert!(scenario.get_path("opening.bin/notes.txt").exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_of_an_ended_epoch_has_the_policy_with_the_rotated_receipt_key() {
+    let (first, rotated_key) = (Mock::new(PUBLISHED_DIMENSION), SigningKey::generate());
+    first.publish_results();
+    let recovered = first.append_link(2, |last| {
+        (first.fixture)
+            .set_policy(|policy| policy.add_receipt_key(rotated_key.public_key()))
+            .recover(last, 1)
+            .set_policy(|policy| policy.add_receipt_key(rotated_key.public_key()))
+    });
+    let statement = (get_published_round().sign_member_receipt(&first.fixture)).statement;
+    let (receipt, client) = (
+        Signed::sign(statement, &rotated_key),
+        recovered.build_new_client(),
+    );
+    let audit = client.audit_round(statement.round, Some(&receipt), Wait::NonBlocking);
+    let (_, bundle) = audit.await.unwrap();
+    let result = bundle.audit(&first.get_trust_file(), Some(&receipt));
+    assert!(result.unwrap().is_receipt_included);
 }
