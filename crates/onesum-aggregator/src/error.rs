@@ -25,8 +25,6 @@ pub enum AggregatorError {
         "the trust file is from an earlier release and lacks has_models; stop the deployment and run `onesum migrate`"
     )]
     HasModelsMissing,
-    #[error("the task has a spec that its runtime was not built for")]
-    Reshaped,
     #[error(
         "the ledger is behind the replicas' watermark of round {0}, and has no outcome for it yet"
     )]

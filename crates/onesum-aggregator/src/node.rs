@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use onesum_protocol::catalogue::TaskVersion;
 use onesum_protocol::{Digest, TaskId, Trust, UrlKey};
 use onesum_quorum::Quorum;
 use onesum_state::catalogue::TaskRecord;
 use onesum_state::ledger::{LedgerFeed, Revocations, TaskFeed, TaskLedger, build_task_prefix};
 use onesum_state::metered::CallMeter;
 use onesum_state::retry::FailureLog;
-use onesum_state::{Dependencies, WallClock};
+use onesum_state::{Dependencies, StateError, WallClock};
 use onesum_storage::{BlobStore, Ledger};
 use parking_lot::Mutex;
 use prometheus::Registry;
@@ -128,21 +129,22 @@ impl NodeContext {
         })
     }
 
-    /// Returns the context of the deployment's first task.
+    /// Returns the context of the deployment's first task, with only the trust file's spec.
     pub fn open_first_task(&self) -> Result<TaskContext> {
-        let trust = &self.settings.trust;
-        match self.find_record(trust.task.id()) {
-            Some(record) => self.open_task(None, record.derive_trust(trust)?),
-            None => self.open_task(None, trust.clone()),
-        }
+        self.open_task(None, self.settings.trust.clone())
     }
 
-    /// Returns the context of the task of `context`, with the versions that the catalogue now has.
-    pub fn reopen_task(&self, context: &TaskContext) -> Result<TaskContext> {
-        match self.find_record(context.trust.task.id()) {
-            Some(record) if !context.is_first() => self.open_created_task(&record),
-            _ => self.open_first_task(),
-        }
+    /// Returns the context of the task of `context`, with `versions`.
+    pub fn reopen_task(
+        &self,
+        context: &TaskContext,
+        versions: &[TaskVersion],
+    ) -> Result<TaskContext> {
+        let trust = (self.settings.trust.for_versions(versions)).map_err(StateError::from)?;
+        Ok(TaskContext {
+            is_read_only: context.is_read_only,
+            ..self.open_task(context.name.clone(), trust)?
+        })
     }
 
     /// Returns the context of a created task. See [`Self::open_task`].

@@ -246,9 +246,9 @@ impl TaskRegistry {
             let name = context.name.clone();
             let task = name.as_deref();
             let has_failed = match &error {
-                AggregatorError::Reshaped => {
+                AggregatorError::State(StateError::Reshaped(versions)) => {
                     tracing::info!(task, "restarting the task for its new spec");
-                    let reopened = self.0.node.reopen_task(&context);
+                    let reopened = self.0.node.reopen_task(&context, versions);
                     (reopened.map(|reopened| context = reopened.into()))
                         .inspect_err(|error| context.failures.report_failure("start task", error))
                         .is_err()

@@ -6,10 +6,8 @@ use std::time::Duration;
 use axum::Router;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use onesum_protocol::DESCRIPTOR_LOOKAHEAD;
 use onesum_state::StateError;
 use onesum_state::catalogue::open_task;
-use onesum_state::ledger::Head;
 use onesum_state::ledger::{Duty, LedgerFollower, LedgerTrust, LedgerView, ProcessId};
 use onesum_state::recovery::{History, LedgerMarks};
 use onesum_state::retry::RETRY_INTERVAL;
@@ -24,7 +22,7 @@ use crate::commit::{
     CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts, Watermarks,
 };
 use crate::confirmation::StateConfirmer;
-use crate::error::{AggregatorError, Result};
+use crate::error::Result;
 use crate::finalize::{CheckpointAdder, CheckpointLoss, Finalizer, OutcomeBuilder, RangeWorker};
 use crate::http::{ErrorReplies, Handlers, build_router};
 use crate::ingest::{Admission, Load, Submissions, Validation, compute_max_upload_size};
@@ -321,33 +319,7 @@ impl TaskRuntime {
             self.build_witness_checker().run().boxed(),
             self.clone().run_monitors().boxed(),
             self.clone().start_and_finalize().boxed(),
-            self.clone().stop_at_reshape().boxed(),
         ]
-    }
-
-    /// Whether the catalogue has versions that this runtime was not built for.
-    fn is_reshaped(&self) -> bool {
-        let task = &self.task.trust.task;
-        (self.node.find_record(task.id())).is_some_and(|record| record.versions != task.versions())
-    }
-
-    /// Ends the runtime once a round of a new spec has been described. That follows an outcome, so the restart
-    /// interrupts no finalization and few uploads, and it precedes the spec's first upload by seven rounds.
-    async fn stop_at_reshape(self: Arc<Self>) -> Result<()> {
-        let mut records = self.node.task_records.subscribe();
-        while !self.is_reshaped() {
-            let _sender_outlives_runtime = records.changed().await;
-        }
-        let record = self.node.find_record(self.task.trust.task.id());
-        let held_count = self.task.trust.task.versions().len();
-        let next = record.and_then(|record| record.versions.get(held_count).cloned());
-        if let Some(next) = next.filter(|_| self.lifecycle.is_started()) {
-            let is_described = |head: &Head| {
-                next.first_round < head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD)
-            };
-            self.view.wait_for(is_described).await;
-        }
-        Err(AggregatorError::Reshaped)
     }
 
     /// The record of an ended task has its last outcome, so no comparison with the replicas can add anything.
@@ -442,7 +414,7 @@ impl TaskRuntime {
     async fn start_and_finalize(self: Arc<Self>) -> Result<()> {
         let (reconciler, witness_checker) = (self.build_reconciler(), self.build_witness_checker());
         witness_checker.check_ledger_at_start().await?;
-        // A round's log cannot be read without that round's `max_clients`.
+        // A request for the catalogue is answered from these records once the task has started.
         drop(
             self.node
                 .task_records
@@ -450,9 +422,6 @@ impl TaskRuntime {
                 .wait_for(Option::is_some)
                 .await,
         );
-        if self.is_reshaped() {
-            return Err(AggregatorError::Reshaped);
-        }
         reconciler.reconcile_at_start().await?;
         witness_checker.check_stores().await?;
         if self.task.is_first() {

@@ -1,5 +1,6 @@
 //! Failures to read the shared state, or to compare it with the replicas.
 
+use onesum_protocol::catalogue::TaskVersion;
 use onesum_protocol::{DecodeError, Digest, EpochError, PublicKey, RoundNumber, VerificationError};
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError, LedgerId};
@@ -24,6 +25,9 @@ pub enum StateError {
     LedgerRewound,
     #[error("the ledger has entered another epoch, since a recovery has begun")]
     EpochChanged,
+    /// It holds the versions that the ledger has of the task.
+    #[error("the task has a spec that its runtime was not built for")]
+    Reshaped(Vec<TaskVersion>),
     #[error("the enclave replicas have yet to sign the genesis or recovery of the ledger's epoch")]
     LinkPending,
     #[error("the chain is invalid: {0}")]
@@ -137,6 +141,7 @@ impl StepError for StateError {
                     | Self::LedgerRewound
                     | Self::LedgerMismatch(_)
                     | Self::EpochChanged
+                    | Self::Reshaped(_)
                     | Self::UnreleasedLedger
                     | Self::Epoch(_)
                     | Self::CorruptRecord { .. }

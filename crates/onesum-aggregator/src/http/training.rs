@@ -76,7 +76,8 @@ async fn put_model_file(
             "the path names model {digest} of round {round}, but the assignment is of model {signed_digest} to round {signed_round}"
         )));
     }
-    let max_size = compute_max_model_size(models.trust.get().task.select_larger_version());
+    let trust = (models.view.head()).map_or_else(|| models.trust.get(), |head| head.trust.clone());
+    let max_size = compute_max_model_size(trust.task.select_larger_version());
     let size = (headers.typed_get::<ContentLength>())
         .and_then(|length| usize::try_from(length.0).ok())
         .filter(|&size| size <= max_size)

@@ -68,7 +68,7 @@ impl DeviceConfirmations {
             .take(MAX_BATCH_LENGTH)
             .collect();
         if batch.is_empty()
-            || recorded.len() >= head.trust.task.parameters().min_member_count as usize
+            || recorded.len() >= head.get_open_parameters().min_member_count as usize
         {
             return Ok(());
         }

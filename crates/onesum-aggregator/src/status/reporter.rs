@@ -179,7 +179,9 @@ impl StatusReporter {
                 .as_ref()
                 .is_some_and(|head| head.links.pending.is_some()),
             map_version: head.as_ref().map(|head| head.map.value.version),
-            dimension: self.trust.root().parameters().dimension,
+            dimension: (head.as_deref())
+                .map_or(self.trust.root().parameters(), Head::get_open_parameters)
+                .dimension,
             unready_reason: unready.as_ref().map(Unready::to_string),
             has_ledger_mismatch: is_current && matches!(unready, Some(Unready::LedgerMismatch(_))),
             delay_reason: (head.as_ref())

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::feed::TaskFeed;
 use super::links::LedgerTrust;
-use super::mirror::{MIRRORED_PREFIXES, Mirror};
+use super::mirror::Mirror;
 use super::view::LedgerView;
 use crate::error::{LedgerMismatch, Result, StateError};
 use crate::retry::{FailureLog, RETRY_INTERVAL};
@@ -75,7 +75,7 @@ impl LedgerFollower {
     /// Applies a snapshot and all commits after it. Returns only after an error.
     async fn follow_history(&self, mirror: &mut Mirror<'_>) -> Result<()> {
         let read_at = Instant::now();
-        let snapshot = self.ledger.read_snapshot(&MIRRORED_PREFIXES).await?;
+        let snapshot = self.ledger.read_snapshot(&mirror.list_prefixes()).await?;
         if !mirror.apply_snapshot(snapshot.records, read_at)? {
             return Err(StateError::EmptyLedger);
         }

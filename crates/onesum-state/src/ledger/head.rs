@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onesum_protocol::{
     Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
-    RoundNumber, RoundSettings, Trust, Witness,
+    RoundNumber, RoundSettings, TaskParameters, Trust, Witness,
 };
 use onesum_storage::{
     ClusterMap, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
@@ -40,7 +40,7 @@ pub struct Head {
     pub schedule: Versioned<Schedule>,
     /// The chain and the pending link.
     pub links: Arc<Links>,
-    /// The trust file with that chain.
+    /// The trust file with that chain, and with the versions that the catalogue has of the task.
     pub trust: Arc<Trust>,
     /// The cluster map.
     pub map: Versioned<Arc<ClusterMap>>,
@@ -73,6 +73,8 @@ pub struct Head {
     pub revocations_version: Option<Version>,
     /// No later batch adds a device that was revoked before this version.
     pub revocation_fence: Option<Version>,
+    /// No later batch has a certificate from before this version.
+    pub repair_fence: Option<Version>,
     /// `None` until a command writes it. See [`Self::get_lineage`].
     pub lineage: Option<Versioned<Lineage>>,
     /// Evidence that the replicas were rolled back. It halts the epoch.
@@ -91,7 +93,11 @@ impl Head {
     /// Reads the head of the ledger of `trust`, or `None` if the ledger is empty.
     pub async fn read(ledger: &dyn Ledger, trust: &LedgerTrust) -> Result<Option<Self>> {
         let read_at = Instant::now();
-        let records = ledger.scan(keys::HEAD_PREFIX, "").await?;
+        let catalogue_key = keys::build_catalogue_key(trust.root().id());
+        let snapshot = ledger
+            .read_snapshot(&[keys::HEAD_PREFIX, &catalogue_key])
+            .await?;
+        let records = snapshot.records;
         Self::decode(trust, &records.iter().collect::<Vec<_>>(), read_at)
     }
 
@@ -100,7 +106,7 @@ impl Head {
         (Self::read(ledger, trust).await?).ok_or(StateError::EmptyLedger)
     }
 
-    /// Like [`Self::read`], for all `records` under `head/`.
+    /// Like [`Self::read`], for all `records` under `head/`, and the task's under `catalogue/`.
     pub fn decode(
         trust: &LedgerTrust,
         records: &[&Record],
@@ -135,7 +141,9 @@ impl Head {
             })
         };
         let links = trust.decode_links(find_required(keys::LINKS)?)?;
-        let task = &links.trust.task;
+        let trust =
+            trust.attach_versions(&links, find(&keys::build_catalogue_key(trust.root().id())));
+        let task = &trust.task;
         let nodes = list_under(keys::NODE_PREFIX)
             .map(|(name, record)| Ok((name.to_owned(), Versioned::decode(record)?.value)));
         let leases = (Duty::ALL.into_iter())
@@ -153,8 +161,8 @@ impl Head {
             last_round: last_round.transpose()?.map(|record| record.value.0),
             catalogue_version: find(keys::CATALOGUE).map(|record| record.version),
             schedule,
-            links: Arc::clone(&links),
-            trust: Arc::clone(&links.trust),
+            links,
+            trust: Arc::clone(&trust),
             map,
             clock: Versioned::decode(clock)?,
             nodes: nodes.collect::<Result<_>>()?,
@@ -169,6 +177,7 @@ impl Head {
             reservations: decode_by_round(list_under(keys::RESERVATION_PREFIX))?,
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocation_fence: find(keys::REVOCATION_FENCE).map(|record| record.version),
+            repair_fence: find(keys::REPAIR_FENCE).map(|record| record.version),
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
             lineage: find(keys::LINEAGE).map(Versioned::decode).transpose()?,
             rollback: find(keys::ROLLBACK).map(Versioned::decode).transpose()?,
@@ -278,6 +287,11 @@ impl Head {
     /// The round that takes uploads.
     pub fn open_round(&self) -> RoundNumber {
         self.schedule.value.open_round
+    }
+
+    /// Returns the parameters in the spec of the open round. A later spec may be pending.
+    pub fn get_open_parameters(&self) -> &TaskParameters {
+        self.trust.task.for_round(self.open_round()).parameters()
     }
 
     /// The certificate in [`Self::last_outcome`].

@@ -19,6 +19,7 @@
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
 //! | `head/plans/N` | `PlanRecord` | once, for the trainer |
+//! | `head/replicas/repair-fence` | empty | before the repair of a replica that has joined; every batch requires the version that preceded its certificate |
 //! | `head/replicas/unconfirmed` | `UnconfirmedStart` | after a reboot of the replicas' hosts; deleted once their states are confirmed |
 //! | `head/reservations/N` | `Reservations` | by each node, before it grants more than its share covers |
 //! | `head/retention` | `Retention` | with each change of the map, and after a restore has lowered the boundary |
@@ -43,7 +44,7 @@
 //! The transaction that records a round's outcome deletes its records under `head/` and the
 //! leases. Maintenance then deletes `rounds/N/`, or else the next outcome does.
 
-use onesum_protocol::{DeviceId, Digest, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, RoundNumber, TaskId};
 
 use super::records::{Duty, ProcessId};
 
@@ -82,6 +83,7 @@ pub const ROLLBACK: &str = "head/rollback";
 /// The key of the witness that has yet to be compared with the replicas.
 pub const PENDING_WITNESS: &str = "head/witness";
 pub(crate) const REPLICA_PREFIX: &str = "head/replicas/";
+pub(crate) const REPAIR_FENCE: &str = "head/replicas/repair-fence";
 pub(crate) const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
 /// The prefix of the [`NodeRecord`](super::NodeRecord)s.
 pub const NODE_PREFIX: &str = "head/nodes/";
@@ -121,6 +123,10 @@ pub(crate) fn get_lease_key(duty: Duty) -> &'static str {
         Duty::Finalize => "head/finalizer",
         Duty::Maintain => "head/maintainer",
     }
+}
+
+pub(crate) fn build_catalogue_key(task_id: TaskId) -> String {
+    format!("{CATALOGUE_PREFIX}{task_id}")
 }
 
 pub(crate) fn build_plan_key(round: RoundNumber) -> String {

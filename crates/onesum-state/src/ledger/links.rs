@@ -14,6 +14,7 @@ use onesum_storage::{Record, Version};
 use parking_lot::Mutex;
 
 use super::versioned::Versioned;
+use crate::catalogue::TaskRecord;
 use crate::error::{Result, StateError};
 
 /// The value of `head/links`.
@@ -89,6 +90,15 @@ struct Shared {
     epoch_digest: OnceLock<Digest>,
     /// The record is kept so that each head need not verify the chain again.
     latest: Mutex<Option<(Record, Arc<Links>)>>,
+    /// Kept so that each head need not validate the specs again.
+    versioned: Mutex<Option<VersionedTrust>>,
+}
+
+/// The result of [`LedgerTrust::attach_versions`], with its arguments.
+struct VersionedTrust {
+    links: Arc<Links>,
+    record: Record,
+    trust: Arc<Trust>,
 }
 
 impl LedgerTrust {
@@ -98,6 +108,7 @@ impl LedgerTrust {
             file_trust: Arc::new(file_trust),
             epoch_digest: OnceLock::new(),
             latest: Mutex::default(),
+            versioned: Mutex::default(),
         }))
     }
 
@@ -153,6 +164,35 @@ impl LedgerTrust {
             *latest = Some((record.clone(), Arc::clone(&links)));
         }
         Ok(links)
+    }
+
+    /// Returns the trust of `links` with the versions in `record`, the task's record under `catalogue/`. If that
+    /// is absent or unusable, the trust keeps the versions that this value was created with.
+    pub(super) fn attach_versions(
+        &self,
+        links: &Arc<Links>,
+        record: Option<&Record>,
+    ) -> Arc<Trust> {
+        let Some(record) = record else {
+            return Arc::clone(&links.trust);
+        };
+        let mut versioned = self.0.versioned.lock();
+        versioned.take_if(|held| !Arc::ptr_eq(&held.links, links) || held.record != *record);
+        let held = versioned.get_or_insert_with(|| {
+            let derive_trust =
+                |record: TaskRecord| match record.versions == links.trust.task.versions() {
+                    true => Ok(Arc::clone(&links.trust)),
+                    false => record.derive_trust(&links.trust).map(Arc::new),
+                };
+            let derived = (Versioned::decode(record).and_then(|record| derive_trust(record.value)))
+                .inspect_err(|error| tracing::error!(%error, "skipping a task's record"));
+            VersionedTrust {
+                links: Arc::clone(links),
+                record: record.clone(),
+                trust: derived.unwrap_or_else(|_| Arc::clone(&links.trust)),
+            }
+        });
+        Arc::clone(&held.trust)
     }
 }
 

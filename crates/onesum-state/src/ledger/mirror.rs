@@ -1,9 +1,10 @@
-//! Turns snapshots and commits into the view's head and logs, and refuses any that would undo a write.
+//! Turns snapshots and commits into the view's head and logs, and refuses any that would undo a write,
+//! or whose rounds have an unknown spec.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_storage::{Change, Commit, Record, StoreSet};
 use tokio::time::Instant;
 
@@ -13,14 +14,13 @@ use super::links::LedgerTrust;
 use super::view::LedgerView;
 use crate::error::{Result, StateError};
 
-/// The records that a [`Mirror`] needs.
-pub(crate) const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_PREFIX];
-
 /// After an error, only [`Self::apply_snapshot`] may be called.
 pub(crate) struct Mirror<'a> {
     trust: &'a LedgerTrust,
     stores: &'a StoreSet,
     view: &'a LedgerView,
+    /// The key of the task's record, which has its specs. It is in `head_records`.
+    catalogue_key: String,
     head_records: BTreeMap<String, Record>,
 }
 
@@ -30,8 +30,14 @@ impl<'a> Mirror<'a> {
             trust,
             stores,
             view,
+            catalogue_key: keys::build_catalogue_key(trust.root().id()),
             head_records: BTreeMap::new(),
         }
+    }
+
+    /// Lists the prefixes of the records that a snapshot must have.
+    pub(crate) fn list_prefixes(&self) -> [&str; 3] {
+        [keys::HEAD_PREFIX, &self.catalogue_key, keys::ROUND_PREFIX]
     }
 
     /// Takes the `records` of a read that began at `read_at`. Returns `false` if the ledger is empty.
@@ -41,7 +47,7 @@ impl<'a> Mirror<'a> {
         read_at: Instant,
     ) -> Result<bool> {
         let (head_records, mut round_records): (Vec<_>, Vec<_>) =
-            (records.into_iter()).partition(|record| record.key.starts_with(keys::HEAD_PREFIX));
+            (records.into_iter()).partition(|record| self.is_head_key(&record.key));
         self.head_records = (head_records.into_iter())
             .map(|record| (record.key.clone(), record))
             .collect();
@@ -74,7 +80,7 @@ impl<'a> Mirror<'a> {
                 value,
                 version,
             });
-            if key.starts_with(keys::HEAD_PREFIX) {
+            if self.is_head_key(&key) {
                 has_head_changed = true;
                 match record {
                     Some(record) => self.head_records.insert(key, record),
@@ -107,6 +113,10 @@ impl<'a> Mirror<'a> {
         Ok(())
     }
 
+    fn is_head_key(&self, key: &str) -> bool {
+        key.starts_with(keys::HEAD_PREFIX) || key == self.catalogue_key
+    }
+
     /// Returns `None` only if the view has no head either. The stores follow the head's map.
     fn decode_head(&self, read_at: Instant) -> Result<Option<Head>> {
         let records: Vec<_> = self.head_records.values().collect();
@@ -116,12 +126,35 @@ impl<'a> Mirror<'a> {
         if self.view.head().is_some_and(is_rewound) {
             return Err(StateError::LedgerRewound);
         }
+        head.iter().try_for_each(|head| self.check_specs(head))?;
         if let Some(head) = &head
             && self.stores.get_map().as_ref() != Some(&head.map.value)
         {
             self.stores.apply_map(&head.map.value)?;
         }
         Ok(head)
+    }
+
+    /// Fails once a round of `head` has been described with a spec that the view's process was not built for.
+    /// A round's `max_clients` decides which of its batches are void, so no record of it may be applied.
+    ///
+    /// A round is described by an outcome, seven rounds before it opens. A restart for its spec thus interrupts
+    /// no finalization and few uploads.
+    fn check_specs(&self, head: &Head) -> Result<()> {
+        let (held, recorded) = (
+            self.trust.file().task.versions(),
+            head.trust.task.versions(),
+        );
+        let shared_count = (held.iter().zip(recorded))
+            .take_while(|(a, b)| a == b)
+            .count();
+        let last_described = head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD - 1);
+        let is_outdated = (held[shared_count..].iter().chain(&recorded[shared_count..]))
+            .any(|version| version.first_round <= last_described.max(head.open_round()));
+        match is_outdated {
+            true => Err(StateError::Reshaped(recorded.to_vec())),
+            false => Ok(()),
+        }
     }
 
     fn put_round_record(&self, pending_round: RoundNumber, record: Record) -> Result<()> {
