@@ -116,6 +116,7 @@ fn record_round() -> Recorder {
         },
         Request::SwapWatermark {
             epoch,
+            mark_digest: None,
             expected: None,
             new: Signed::sign(watermark, &fixture.receipt_key),
         },

@@ -1,5 +1,6 @@
 //! `onesum close`, `abort` and `confirm`, which let a round go on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onesum_protocol::RoundNumber;
@@ -65,7 +66,11 @@ impl VerifiedLedger<'_> {
     /// States that no replica's disk was reverted, so that this task's decisions need not wait for uploads.
     pub async fn confirm_replicas(&self) -> Result<()> {
         let quorum = &self.marks.quorum;
-        let states = quorum.fetch_replica_states(quorum.quorum_size()).await?;
+        let mut states =
+            BTreeMap::from_iter(quorum.fetch_replica_states(quorum.quorum_size()).await?);
+        // A replica that stays unconfirmed would be needed as soon as another is down.
+        let probed = (0..).zip(quorum.probe_replicas().await);
+        states.extend(probed.filter_map(|(index, state)| Some((index, state.ok()?))));
         let starts: Vec<_> = (states.iter())
             .filter_map(|(index, state)| Some((*index, state.unconfirmed_start?)))
             .collect();

@@ -63,18 +63,17 @@ impl StateConfirmer {
                 Err(_) => {}
             }
         }
-        if confirmed.len() < self.quorum.peer_count() {
-            return self.count_devices(report, &starts).await;
-        }
         let mut confirmed_count = confirmed.len();
-        for (index, _) in starts {
-            match self.quorum.confirm_from_peers(index, &confirmed).await {
-                Ok(()) => confirmed_count += 1,
-                Err(error) => self.failures.report_failure("confirm", &error),
+        if confirmed_count >= self.quorum.peer_count() {
+            for &(index, _) in &starts {
+                match self.quorum.confirm_from_peers(index, &confirmed).await {
+                    Ok(()) => confirmed_count += 1,
+                    Err(error) => self.failures.report_failure("confirm", &error),
+                }
             }
         }
         if confirmed_count < report.quorum_size {
-            return Ok(false);
+            return self.count_devices(report, &starts).await;
         }
         let head = self.view.wait_for(|_| true).await;
         if head.unconfirmed_start.is_some()

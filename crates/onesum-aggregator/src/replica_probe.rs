@@ -18,7 +18,7 @@ use crate::probes::{PROBE_INTERVAL, REDACTED_ERROR, log_error};
 
 /// Why a replica that votes is not yet healthy.
 const REPAIR_REASON: &str =
-    "it has joined, and does not yet hold the seeds of every unfinished round";
+    "it has joined, and does not yet hold the seeds of every unfinished round of every task";
 
 /// Keeps the replicas' status current.
 #[derive(Default)]
@@ -83,7 +83,8 @@ impl ReplicaProbe {
                 }
             }
             self.0.send_replace(Some(Arc::clone(&report)));
-            let needs_repair = (report.states.iter().flatten()).any(|state| state.needs_repair);
+            let needs_repair =
+                (report.states.iter().flatten()).any(|state| state.needs_task_repair);
             let delay = match report.has_quorum() && !needs_repair {
                 true => PROBE_INTERVAL,
                 false => RETRY_INTERVAL,

@@ -1,8 +1,10 @@
 //! Relays its peers' statuses to a member that has started or joined, so that it holds their watermarks.
 
+use std::collections::BTreeSet;
+
 use futures::StreamExt;
 use onesum_enclave::message::{Refusal, Reply, Request, Role, Status};
-use onesum_protocol::Digest;
+use onesum_protocol::{Digest, PublicKey, Signed};
 
 use crate::gather::ask_replicas;
 use crate::{Quorum, ReplicaError};
@@ -31,7 +33,11 @@ impl Quorum {
                     subsets.push(statuses);
                     continue;
                 }
-                match (self.send_request(replica_index, Request::CatchUp(statuses))).await {
+                let request = Request::CatchUp {
+                    receipt_keys: self.list_adopted_keys(&statuses),
+                    statuses,
+                };
+                match self.send_request(replica_index, request).await {
                     Ok(Reply::Role(Role::Voter)) => return Ok(()),
                     Ok(_) => {}
                     Err(refusal @ ReplicaError::Refused(_)) => error = refusal,
@@ -41,4 +47,23 @@ impl Quorum {
         }
         Err(error)
     }
+
+    /// Lists the known receipt keys, and the keys that sign a value in each of `statuses`. Those are more
+    /// than the faulty replicas, so an aggregator has used such a key.
+    fn list_adopted_keys(&self, statuses: &[Signed<Status>]) -> Vec<PublicKey> {
+        let mut keys = (statuses
+            .iter()
+            .map(|signed| list_signers(&signed.statement)))
+        .reduce(|left, right| &left & &right)
+        .unwrap_or_default();
+        keys.extend(self.list_receipt_keys());
+        Vec::from_iter(keys)
+    }
+}
+
+fn list_signers(status: &Status) -> BTreeSet<PublicKey> {
+    let watermarks = status.tasks.values().flat_map(|task| &task.watermarks);
+    (watermarks.map(|signed| signed.signer))
+        .chain(status.ledger_marks.values().map(|signed| signed.signer))
+        .collect()
 }

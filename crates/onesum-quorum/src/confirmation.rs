@@ -23,7 +23,7 @@ impl Quorum {
     }
 
     /// Catches a replica up from [`Self::peer_count`] of the replicas `confirmed_indexes`, which
-    /// confirms its state.
+    /// confirms its state in this client's task.
     pub async fn confirm_from_peers(
         &self,
         replica_index: u8,
@@ -31,7 +31,8 @@ impl Quorum {
     ) -> Result<(), QuorumError> {
         let is_confirmed = |status: &Status| {
             confirmed_indexes.contains(&status.replica_index)
-                && (status.tasks.values()).all(|task| task.unconfirmed_start.is_none())
+                && (status.tasks.get(&self.0.task_id))
+                    .is_some_and(|task| task.unconfirmed_start.is_none())
         };
         let confirm_state = async {
             let own = self.fetch_member_status(replica_index, Digest::default());

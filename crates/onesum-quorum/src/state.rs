@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::{self as log, CertifiedState, VerifiedState};
-use onesum_protocol::{Certificate, Hashable, Link, LinkKind, Outcome, SignedLink, Trust};
+use onesum_protocol::{
+    Certificate, Hashable, Link, LinkKind, Outcome, PublicKey, SignedLink, Trust,
+};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -27,6 +29,11 @@ impl Quorum {
     /// Returns the client's trust, with the longest chain of its history that it has seen.
     pub fn get_trust(&self) -> Trust {
         (**self.0.trust.lock()).clone()
+    }
+
+    /// Lists the receipt keys of the trust file and of the latest policy that this client has seen.
+    pub fn list_receipt_keys(&self) -> Vec<PublicKey> {
+        self.0.trust.lock().list_known_receipt_keys()
     }
 
     /// Returns the latest verified state that this client has seen.

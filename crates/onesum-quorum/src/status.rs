@@ -46,14 +46,18 @@ pub struct ReplicaState {
     pub watermarks: Vec<Signed<Watermark>>,
     /// Its ledger mark, whose signature the caller must verify.
     pub ledger_mark: Option<Signed<LedgerMark>>,
+    /// The same of the trust file's task, which an activation replaces.
+    pub first_ledger_mark: Option<Signed<LedgerMark>>,
     /// The enclave process's peak resident memory, if its host reports it.
     pub peak_memory_bytes: Option<u64>,
     /// The round trip of a recent request for its status.
     pub latency: Option<Duration>,
     /// Identifies its last start without evidence against a reverted disk, until that is confirmed.
     pub unconfirmed_start: Option<Digest>,
-    /// Whether it has joined, and may still lack the seeds of an unfinished round. It votes meanwhile.
+    /// Whether it has joined, and may still lack the seeds of an unfinished round of any task. It votes meanwhile.
     pub needs_repair: bool,
+    /// The same for this client's task.
+    pub needs_task_repair: bool,
 }
 
 impl Quorum {
@@ -142,9 +146,11 @@ impl Quorum {
             holds_release: task.has_release,
             watermarks: task.watermarks.clone(),
             ledger_mark: status.ledger_marks.get(&self.0.task_id).cloned(),
+            first_ledger_mark: (status.ledger_marks.get(&TaskId(self.0.deployment_id))).cloned(),
             peak_memory_bytes: self.lock_observations(replica_index).peak_memory_bytes,
             unconfirmed_start: task.unconfirmed_start,
-            needs_repair: task.needs_repair,
+            needs_repair: status.needs_repair(),
+            needs_task_repair: task.needs_repair,
         })
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use onesum_enclave::message::{EpochId, LedgerMark, Refusal, Reply, Request, Watermark};
 use onesum_log::VerifiedState;
-use onesum_protocol::Signed;
+use onesum_protocol::{Hashable, Signed};
 
 use crate::{Quorum, ReplicaError};
 
@@ -19,20 +19,30 @@ pub struct SwapReply<T> {
 }
 
 impl Quorum {
-    /// Stores `new` durably at one replica if the replica holds `expected` for that round.
+    /// Stores `new` durably at one replica if the replica holds `expected` for that round. It fails if
+    /// the replica then holds a ledger mark of the trust file's task that `accepts_mark` has not accepted.
     pub async fn swap_watermark(
         &self,
         replica_index: u8,
         expected: Option<Watermark>,
         new: Signed<Watermark>,
+        accepts_mark: impl Fn(&Signed<LedgerMark>) -> bool,
     ) -> Result<SwapReply<Watermark>, ReplicaError> {
         let round = new.statement.round;
         let build_request = |epoch| Request::SwapWatermark {
             epoch,
+            mark_digest: self.lock_observations(replica_index).accepted_mark,
             expected,
             new: new.clone(),
         };
-        match self.send_swap(replica_index, build_request).await? {
+        let mut result = self.send_swap(replica_index, build_request).await;
+        if let Err(ReplicaError::Refused(Refusal::OtherLedgerMark(mark))) = &result
+            && accepts_mark(mark)
+        {
+            self.lock_observations(replica_index).accepted_mark = Some(mark.statement.digest());
+            result = self.send_swap(replica_index, build_request).await;
+        }
+        match result? {
             (epoch, Reply::Watermark(held))
                 if held.iter().all(|held| held.statement.round == round) =>
             {

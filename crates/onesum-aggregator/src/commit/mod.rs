@@ -3,6 +3,7 @@
 mod appender;
 mod certifier;
 mod committer;
+mod generation;
 mod pacing;
 mod persister;
 mod progress;

@@ -172,7 +172,7 @@ impl Reconciler {
         let marks = self.marks.collect_marks(states.clone());
         let keys = [
             self.marks.list_used_keys(&marks),
-            self.trust.get().list_known_receipt_keys(),
+            self.marks.list_known_keys(),
         ]
         .concat();
         let watermarks = (states.flat_map(|(_, state)| &state.watermarks))

@@ -31,6 +31,7 @@ mod partial_upload;
 mod pipeline;
 mod reboots;
 mod refusals;
+mod replica_health;
 mod replica_probe;
 mod restored_ledger;
 mod result_rows;

@@ -360,7 +360,7 @@ async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
     cluster
         .enclave
         .connect()
-        .swap_watermark(0, None, forged)
+        .swap_watermark(0, None, forged, |_| true)
         .await
         .unwrap();
     let node = cluster.start_node().await;

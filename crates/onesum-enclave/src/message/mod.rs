@@ -83,7 +83,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
 }
 
 /// The header, the deployment id, the replica index, the confirmed task and the request's tag.
@@ -199,7 +199,12 @@ pub enum Request {
     },
     /// Gives the statuses of at least [`count_required_peers`] other members of the replica's epoch,
     /// whose challenge is this replica's boot nonce. Returns [`Reply::Role`].
-    CatchUp(Vec<Signed<Status>>),
+    CatchUp {
+        /// The peers' statuses.
+        statuses: Vec<Signed<Status>>,
+        /// The replica adopts only the watermarks and ledger marks that one of these keys signed.
+        receipt_keys: Vec<PublicKey>,
+    },
     /// Asks for a [`Reply::Descriptor`].
     DescribeRound {
         /// The task.
@@ -236,6 +241,9 @@ pub enum Request {
     SwapWatermark {
         /// The epoch in which the caller counts the reply toward a quorum.
         epoch: EpochId,
+        /// The digest of a ledger mark that does not supersede the caller's ledger. A replica that holds
+        /// another mark of the trust file's task refuses with [`Refusal::OtherLedgerMark`].
+        mark_digest: Option<Digest>,
         /// The statement that the caller last saw at this replica.
         expected: Option<Watermark>,
         /// A watermark of a described round.
@@ -336,5 +344,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
 }

@@ -1,9 +1,9 @@
 //! Why a replica did not carry out a request.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DeviceId, Digest, MemberSet, ModelDigest, RoundNumber, Task};
+use onesum_protocol::{DeviceId, Digest, MemberSet, ModelDigest, RoundNumber, Signed, Task};
 
-use super::EpochId;
+use super::{EpochId, LedgerMark};
 
 /// Why a replica did not carry out a request. A refusal spends no vote.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -75,6 +75,10 @@ pub enum Refusal {
     AccumulatorsFull,
     #[error("the replica's host has rebooted, and its state is not confirmed yet")]
     Unconfirmed,
+    #[error(
+        "the replica's ledger mark is not the one that mark_digest names, so another ledger may have been activated"
+    )]
+    OtherLedgerMark(Box<Signed<LedgerMark>>),
 }
 
 impl Refusal {

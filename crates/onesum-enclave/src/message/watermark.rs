@@ -11,7 +11,7 @@ pub const MAX_CREATED_MARK_BYTES: usize = 5120;
 
 /// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
 ///
-/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
+/// A receipt key signs it, so that a faulty replica cannot forge one. Only a catch-up verifies that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Watermark {
     /// The task.
@@ -63,7 +63,7 @@ impl Hashable for Watermark {
 
 /// What aggregators record about their ledger outside it. No outcome or recovery erases it.
 ///
-/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
+/// A receipt key signs it, so that a faulty replica cannot forge one. Only a catch-up verifies that.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerMark {
     /// Opaque to replicas.

@@ -4,7 +4,7 @@
 //! A swap counts toward a quorum of one epoch. A peer that has given its status to a new member is in
 //! that member's epoch, so it acknowledges no swap together with the process that was replaced.
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Signed, TaskId};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, Hashable, Signed, TaskId};
 
 use super::Replica;
 use crate::message::{
@@ -15,12 +15,19 @@ impl Replica {
     pub(super) fn swap_watermark(
         &mut self,
         epoch: EpochId,
+        mark_digest: Option<Digest>,
         expected: Option<Watermark>,
         new: Signed<Watermark>,
     ) -> Result<Reply, Refusal> {
         let Watermark { task_id, round, .. } = new.statement;
         self.require_voter(epoch)?;
         let (_, record) = self.require_round(task_id, round, DESCRIPTOR_LOOKAHEAD)?;
+        // An activation replaces only the first task's mark, and it applies to all tasks.
+        if let Some(mark) = self.state.ledger_marks.get(&self.tasks.first_task.id())
+            && Some(mark.statement.digest()) != mark_digest
+        {
+            return Err(Refusal::OtherLedgerMark(Box::new(mark.clone())));
+        }
         let held = record.watermarks.get(&round);
         if held.map(|held| held.statement) != expected || held == Some(&new) {
             return Ok(Reply::Watermark(held.cloned()));

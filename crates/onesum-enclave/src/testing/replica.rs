@@ -169,6 +169,9 @@ impl TestReplica {
     pub fn build_catch_up<'a>(&self, peers: impl IntoIterator<Item = &'a Self>) -> Request {
         let boot_nonce = self.fetch_status(Digest::default()).boot_nonce;
         let fetch_signed = |peer: &Self| peer.fetch_status(boot_nonce).status;
-        Request::CatchUp(peers.into_iter().map(fetch_signed).collect())
+        Request::CatchUp {
+            statuses: peers.into_iter().map(fetch_signed).collect(),
+            receipt_keys: self.platform().trust.list_known_receipt_keys(),
+        }
     }
 }

@@ -1,10 +1,10 @@
 //! Swaps, joins and catch-up, against an aggregator that chooses, replays and alters statuses.
 
 use onesum_enclave::message::{
-    EpochId, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Request, Role, TaskStatus,
+    EpochId, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Request, Role, TaskStatus,
 };
 use onesum_log::{RecoveryBase, Response};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, GenesisTask, Signed, TaskId};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, GenesisTask, Hashable, Signed, TaskId};
 
 use crate::common::*;
 
@@ -116,6 +116,10 @@ fn statuses_must_be_fresh_authentic_and_from_enough_other_admitted_members_of_th
     altered.statement.is_admitted = true;
     let mut outdated = replaced.get_status();
     (outdated.challenge, outdated.position) = (boot_nonce, first.statement.position);
+    let build_request = |statuses| Request::CatchUp {
+        statuses,
+        receipt_keys: Vec::new(),
+    };
     for invalid in [
         None,
         Some(own),
@@ -137,11 +141,11 @@ fn statuses_must_be_fresh_authentic_and_from_enough_other_admitted_members_of_th
             &FOUR.fixture.voting_keys[2],
         )),
     ] {
-        let request = Request::CatchUp([first.clone()].into_iter().chain(invalid).collect());
+        let request = build_request([first.clone()].into_iter().chain(invalid).collect());
         assert_eq!(expect_refusal(&replica, &request), Refusal::InvalidStatus);
     }
     assert_eq!(
-        send_request(&replica, &Request::CatchUp(vec![first, second])),
+        send_request(&replica, &build_request(vec![first, second])),
         Reply::Role(Role::Voter)
     );
 
@@ -204,6 +208,62 @@ fn joined_or_reverted_replica_takes_the_highest_values_and_any_other_keeps_its_o
         read_after_catch_up(deployment.replicas[0].clone(), &deployment.replicas[1..3]),
         (3, 3)
     );
+}
+
+#[test]
+fn catch_up_adopts_no_forged_value_and_no_watermark_of_another_task() {
+    let (watermark, mark) = (sign_watermark(&FOUR, ROUND, 3), sign_mark(3, 1));
+    let false_key = &FOUR.fixture.voting_keys[2];
+    let forged_watermark = Signed::sign(sign_watermark(&FOUR, ROUND, 9).statement, false_key);
+    let forged_mark = Signed::sign(sign_mark(9, 1).statement, false_key);
+    let mut peers = [1, 2].map(|index| FOUR.replicas[index].clone());
+    for (peer, (watermark, mark)) in
+        (peers.iter_mut()).zip([(&watermark, &mark), (&forged_watermark, &forged_mark)])
+    {
+        peer.handle_request(&build_swap(FOUR.epoch(), None, watermark));
+        peer.handle_request(&build_mark_swap(FOUR.epoch(), None, mark));
+    }
+    for mut replica in [FOUR.replicas[0].restart(), FOUR.replicas[0].reboot()] {
+        let mut request = replica.build_catch_up(&peers);
+        let Request::CatchUp { statuses, .. } = &mut request else {
+            unreachable!()
+        };
+        let mut status = statuses.pop().unwrap().statement;
+        let mut foreign = sign_watermark(&FOUR, ROUND, 8).statement;
+        foreign.task_id = TaskId(Digest([1; 32]));
+        let task = status.tasks.get_mut(&FOUR.task_id()).unwrap();
+        (task.watermarks).push(Signed::sign(foreign, &FOUR.fixture.receipt_key));
+        statuses.push(Signed::sign(
+            status,
+            &crate::sealing::read_ballot_key(&peers[1]),
+        ));
+        assert_eq!(replica.handle_request(&request), Reply::Role(Role::Voter));
+        assert_eq!(
+            get_task(&replica).watermarks,
+            std::slice::from_ref(&watermark)
+        );
+        assert_eq!(replica.get_status().ledger_marks[&FOUR.task_id()], mark);
+    }
+}
+
+#[test]
+fn watermark_swap_must_name_the_held_ledger_mark() {
+    let mut replica = FOUR.replicas[0].clone();
+    let (earlier, held) = (sign_mark(1, 1), sign_mark(2, 1));
+    replica.handle_request(&build_mark_swap(FOUR.epoch(), None, &held));
+    let new = sign_watermark(&FOUR, ROUND, 1);
+    let build_request = |mark: Option<&Signed<LedgerMark>>| Request::SwapWatermark {
+        epoch: FOUR.epoch(),
+        mark_digest: mark.map(|mark| mark.statement.digest()),
+        expected: None,
+        new: new.clone(),
+    };
+    for mark in [None, Some(&earlier)] {
+        let refusal = expect_refusal(&replica, &build_request(mark));
+        assert_eq!(refusal, Refusal::OtherLedgerMark(Box::new(held.clone())));
+    }
+    let reply = replica.handle_request(&build_request(Some(&held)));
+    assert_eq!(reply, Reply::Watermark(Some(new.clone())));
 }
 
 #[test]

@@ -286,6 +286,7 @@ pub fn build_swap(
 ) -> Request {
     Request::SwapWatermark {
         epoch,
+        mark_digest: None,
         expected: expected.map(|signed| signed.statement),
         new: new.clone(),
     }

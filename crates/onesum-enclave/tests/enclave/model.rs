@@ -178,9 +178,9 @@ impl WatermarkModel {
                     .map_or(status.position.unwrap().epoch, |epoch| {
                         onesum_enclave::message::EpochId::from_state(self.states[epoch].state())
                     });
-                let mut watermark = sign_watermark(&FOUR, ROUND, 1);
-                watermark.statement.task_id = replica.platform().trust.task.id();
-                build_swap(epoch, None, &watermark)
+                let is_four = replica.platform().trust.task.id() == FOUR.task_id();
+                let deployment = if is_four { &*FOUR } else { &*SIX };
+                build_swap(epoch, None, &sign_watermark(deployment, ROUND, 1))
             }
             Action::CatchUp(peers) => replica.build_catch_up(
                 (peers.iter())

@@ -71,7 +71,8 @@ fn release_of_one_task_opens_nothing_of_another() {
 fn joining_replica_copies_the_watermarks_and_marks_of_every_task() {
     let [mut first, second] = start_two_tasks();
     let (epoch, fixtures) = (first.epoch(), [first.fixture.clone(), second.fixture]);
-    for (fixture, count) in fixtures.iter().zip([5, 7]) {
+    // The first task's mark comes last, since each later swap of a watermark must name it.
+    for (fixture, count) in fixtures.iter().zip([5, 7]).rev() {
         let swap_mark = Request::SwapLedgerMark {
             task_id: fixture.trust.task.id(),
             epoch,

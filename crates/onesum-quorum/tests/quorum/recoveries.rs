@@ -107,7 +107,8 @@ async fn absent_replica_answers_nothing_from_the_old_history_and_joins_with_a_pe
         );
         assert!(fetch_round(&quorum, FIRST_ROUND).await.round_keys()[absent_index].is_none());
         let watermark = sign_watermark(&enclave, FIRST_ROUND, 0);
-        let swap_watermark = || quorum.swap_watermark(absent_index as u8, None, watermark.clone());
+        let swap_watermark =
+            || quorum.swap_watermark(absent_index as u8, None, watermark.clone(), |_| true);
         assert_eq!(swap_watermark().await, Err(refusal));
         assert_eq!(absent.read_state().unwrap().state.recovery_count, 0);
 

@@ -18,7 +18,9 @@ async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
         (1, Some(low.statement), &high, Some(&high)),
         (3, None, &high, Some(&high)),
     ] {
-        let result = quorum.swap_watermark(index, expected, new.clone()).await;
+        let result = quorum
+            .swap_watermark(index, expected, new.clone(), |_| true)
+            .await;
         assert_eq!(result.unwrap().held.as_ref(), held);
     }
     enclave.replicas[2].wipe();
@@ -39,7 +41,8 @@ async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
     enclave.replicas[3].stop();
     let [first, second, ninth] =
         [1, 2, 9].map(|round| sign_watermark(&enclave, RoundNumber(round), 1));
-    let swap_watermark = |new: &Signed<Watermark>| quorum.swap_watermark(0, None, new.clone());
+    let swap_watermark =
+        |new: &Signed<Watermark>| quorum.swap_watermark(0, None, new.clone(), |_| true);
     swap_watermark(&first).await.unwrap();
     swap_watermark(&second).await.unwrap();
     assert_eq!(
@@ -68,7 +71,9 @@ async fn removed_process_acknowledges_a_watermark_only_in_an_epoch_that_has_no_q
     // The new member has caught up, so it and replica 3 would both lack this.
     let watermark = sign_watermark(&enclave, ROUND.next(), 1);
     let swap_watermark = async |index| {
-        let reply = quorum.swap_watermark(index, None, watermark.clone()).await;
+        let reply = quorum
+            .swap_watermark(index, None, watermark.clone(), |_| true)
+            .await;
         reply.map(|reply| reply.epoch)
     };
     for (index, expected) in [
@@ -108,7 +113,7 @@ async fn replacement_inherits_the_watermarks_up_to_its_join() {
             .probe_replicas()
             .await;
         for index in 0..3 {
-            let swap = quorum.swap_watermark(index, expected, new.clone());
+            let swap = quorum.swap_watermark(index, expected, new.clone(), |_| true);
             assert_eq!(swap.await.unwrap().epoch, 0);
         }
     }
@@ -123,7 +128,7 @@ async fn reverted_replica_adopts_the_watermarks_of_the_peers_that_confirm_it() {
     let mut snapshots = Vec::new();
     for (expected, new) in [(None, &low), (Some(low.statement), &high)] {
         for index in 0..3 {
-            let swap = quorum.swap_watermark(index, expected, new.clone());
+            let swap = quorum.swap_watermark(index, expected, new.clone(), |_| true);
             swap.await.unwrap();
         }
         snapshots.push(enclave.replicas[0].take_snapshot());

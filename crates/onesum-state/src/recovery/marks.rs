@@ -257,38 +257,42 @@ impl LedgerMarks {
     }
 
     /// Returns a sequence number above those of `marks`, so that an empty replica adopts the new mark.
-    /// Of the marks under unknown keys, the highest does not count, since one replica can forge it.
+    /// A mark that no aggregator signed does not count.
     fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
-        let mut marks: Vec<_> = marks.values().flatten().collect();
-        marks.sort_by_key(|held| held.statement.sequence);
-        marks.pop_if(|highest| {
-            highest
-                .verify(&self.trust.get().list_known_receipt_keys())
-                .is_err()
-        });
-        (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
+        let keys = [self.list_used_keys(marks), self.list_known_keys()].concat();
+        let authentic = (marks.values().flatten()).filter_map(|held| held.verify(&keys).ok());
+        (authentic.map(|mark| mark.sequence).max().unwrap_or(0)).saturating_add(1)
+    }
+
+    /// Lists the receipt keys of the trust file and of the policy, which a restored ledger may lack.
+    pub fn list_known_keys(&self) -> Vec<PublicKey> {
+        let ledger_keys = self.trust.get().list_known_receipt_keys();
+        [ledger_keys, self.quorum.list_receipt_keys()].concat()
     }
 
     /// Lists the keys that aggregators have used, by falling relevance. Each signs a mark before its first
-    /// watermark. A key counts if an authentic mark names it, or the marks of two replicas do.
+    /// watermark. A key counts if an authentic mark names it, or the marks of more replicas than can be
+    /// faulty do. No catch-up copies a forgery, so those are independent.
     pub fn list_used_keys(&self, marks: &HeldMarks) -> Vec<PublicKey> {
         let mut marks: Vec<_> = marks.values().flatten().collect();
         marks.sort_by_key(|held| Reverse(held.statement.sequence));
-        let (mut used_keys, mut named_keys) = (Vec::new(), BTreeSet::new());
+        let (mut used_keys, mut mark_counts) = (Vec::new(), BTreeMap::new());
+        let known_keys = self.list_known_keys();
         for held in marks {
             let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
                 continue;
             };
-            let is_authentic = held
-                .verify(&self.trust.get().list_known_receipt_keys())
-                .is_ok();
+            let is_authentic = held.verify(&known_keys).is_ok();
             let keys = [vec![held.signer], marked.earlier_keys].concat();
-            for key in &keys {
-                if (is_authentic || named_keys.contains(key)) && !used_keys.contains(key) {
-                    used_keys.push(*key);
+            for key in BTreeSet::from_iter(&keys) {
+                *mark_counts.entry(*key).or_insert(0) += 1;
+            }
+            for key in keys {
+                let is_used = is_authentic || mark_counts[&key] >= self.quorum.peer_count();
+                if is_used && !used_keys.contains(&key) {
+                    used_keys.push(key);
                 }
             }
-            named_keys.extend(keys);
         }
         self.watermark_signers.sort_keys(used_keys)
     }
@@ -317,10 +321,7 @@ impl LedgerMarks {
         held: &Option<Signed<LedgerMark>>,
     ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
         (held.as_ref())
-            .and_then(|held| {
-                held.verify(&self.trust.get().list_known_receipt_keys())
-                    .ok()
-            })
+            .and_then(|held| held.verify(&self.list_known_keys()).ok())
             .filter(|mark| mark.task_digest == self.get_epoch_digest())
             .map(|mark| LedgerSummary::decode(&mark.content))
             .transpose()
@@ -398,10 +399,7 @@ impl LedgerMarks {
     pub fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
         let is_current = |mark: &LedgerMark| mark.task_digest == self.get_epoch_digest();
         let latest = (marks.values().flatten())
-            .filter_map(|held| {
-                held.verify(&self.trust.get().list_known_receipt_keys())
-                    .ok()
-            })
+            .filter_map(|held| held.verify(&self.list_known_keys()).ok())
             .max_by_key(|mark| (is_current(mark), mark.sequence))
             .filter(|mark| !is_current(mark))?;
         LedgerSummary::decode(&latest.content).ok()
@@ -411,17 +409,13 @@ impl LedgerMarks {
     pub fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
             .filter(|held| held.statement.task_digest != self.get_epoch_digest())
-            .filter_map(|held| {
-                held.verify(&self.trust.get().list_known_receipt_keys())
-                    .ok()
-            })
+            .filter_map(|held| held.verify(&self.list_known_keys()).ok())
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
             .map(|marked| marked.lineage)
             .collect()
     }
 
-    /// Any quorum has two replicas that hold an acknowledged mark, and a faulty replica is alone. So
-    /// this fails if the ledger lacks what two replicas hold under keys that the trust file lacks.
+    /// Fails if the ledger lacks what more replicas than can be faulty hold under unknown keys.
     fn check_unknown_keys(
         &self,
         summary: &LedgerSummary,
@@ -439,19 +433,16 @@ impl LedgerMarks {
                     (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
                 }
             };
-            !self
-                .trust
-                .get()
-                .list_known_receipt_keys()
-                .contains(&held.signer)
+            !self.list_known_keys().contains(&held.signer)
                 && !LedgerSummary::decode(&held.statement.content).is_ok_and(is_included)
                 && held.verify(&[held.signer]).is_ok()
         };
         let missing = marks.values().flatten().filter(is_missing);
         let mut keys: Vec<_> = missing.map(|held| held.signer).collect();
         keys.sort();
-        // If all keys but one are equal, the second is not the exception.
-        (keys.get(1)).map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
+        // If all keys but the faulty replicas' are equal, this is not an exception.
+        (keys.get(self.quorum.peer_count() - 1))
+            .map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
     }
 
     /// Returns what this epoch's marks name. Every comparison and write follows the read of a head.
@@ -467,6 +458,28 @@ impl LedgerMarks {
     /// Reads the head from the ledger, and fails if there is none.
     pub async fn read_head(&self) -> Result<Head> {
         Head::read_required(&*self.ledger, &self.trust).await
+    }
+}
+
+/// Fails if `mark`, which is the first task's, shows that `onesum activate` has replaced the ledger of `head`.
+pub fn check_generation(
+    head: &Head,
+    quorum: &Quorum,
+    mark: &Signed<LedgerMark>,
+) -> Result<(), LedgerMismatch> {
+    let keys = [
+        head.trust.list_known_receipt_keys(),
+        quorum.list_receipt_keys(),
+    ]
+    .concat();
+    let marked = (mark.verify(&keys).ok())
+        .filter(|mark| mark.task_digest == head.links.epoch_digest)
+        .map(|mark| LedgerSummary::decode(&mark.content));
+    match marked.transpose()? {
+        Some(marked) if marked.lineage.generation > head.get_lineage().generation => {
+            Err(LedgerMismatch::OtherLedger(marked.ledger_id))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -15,5 +15,5 @@ pub use log_state::{
     record_log_state, store_log_state,
 };
 pub use marked_map::MarkedMap;
-pub use marks::{HeldMarks, LedgerMarks, build_first_models};
+pub use marks::{HeldMarks, LedgerMarks, build_first_models, check_generation};
 pub use summary::{LedgerSummary, MAX_LEAD_ROUND_COUNT};

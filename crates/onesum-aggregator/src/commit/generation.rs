@@ -1,0 +1,57 @@
+//! Keeps a node on a ledger that `onesum activate` has replaced from writing watermarks.
+//!
+//! It needs no read of that ledger, which may be unreachable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::Signed;
+use onesum_quorum::{LedgerMark, Quorum};
+use onesum_state::ledger::LedgerView;
+use onesum_state::recovery::check_generation;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::error::Result;
+
+/// How long a check stays valid. An activation follows 8 s in which no aggregator reached the replicas and its ledger.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(4);
+
+pub(super) struct GenerationCheck {
+    quorum: Quorum,
+    view: Arc<LedgerView>,
+    /// When the latest successful check began. Its holder makes the next one for all callers.
+    checked_at: Mutex<Option<Instant>>,
+}
+
+impl GenerationCheck {
+    pub fn new(quorum: Quorum, view: Arc<LedgerView>) -> Self {
+        Self {
+            quorum,
+            view,
+            checked_at: Mutex::default(),
+        }
+    }
+
+    /// Whether the first task's `mark` leaves this node's ledger in place.
+    pub fn accepts_mark(&self, mark: &Signed<LedgerMark>) -> bool {
+        (self.view.head()).is_some_and(|head| check_generation(&head, &self.quorum, mark).is_ok())
+    }
+
+    /// Fails unless a member of every quorum has recently shown an accepted mark. A replica that was down
+    /// during an activation still has the earlier mark, so it would take the watermark.
+    pub async fn require_current_ledger(&self) -> Result<()> {
+        let mut checked_at = self.checked_at.lock().await;
+        if checked_at.is_some_and(|at| at.elapsed() < MAX_CHECK_AGE) {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        let states = (self.quorum.fetch_replica_states(self.quorum.peer_count())).await?;
+        let head = self.view.wait_for(|_| true).await;
+        for mark in (states.iter()).filter_map(|(_, state)| state.first_ledger_mark.as_ref()) {
+            check_generation(&head, &self.quorum, mark)?;
+        }
+        *checked_at = Some(started_at);
+        Ok(())
+    }
+}
