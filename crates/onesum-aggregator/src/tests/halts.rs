@@ -89,7 +89,7 @@ async fn a_witness_that_arrives_during_an_outage_of_the_replicas_halts_after_it(
 async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_outcome() {
     for is_ledger_reverted in [false, true] {
         let cluster = Cluster::new(1);
-        let (idle_link_count, node) = (cluster.count_replica_links(), cluster.start_node().await);
+        let node = cluster.start_node().await;
         let (snapshot, disks) = (
             cluster.ledger.create_snapshot(),
             cluster.take_replica_snapshots(),
@@ -98,11 +98,8 @@ async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_o
             finish_round(&cluster, &node).await;
         }
         crash(node).await;
-        // A relay of the last outcome outlives the node, and would undo the revert.
-        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(()))
-            .await;
 
-        cluster.roll_back_replicas(&disks);
+        cluster.roll_back_replicas(&disks).await;
         match is_ledger_reverted {
             true => cluster.ledger.restore_snapshot(&snapshot),
             false => cluster.delete_round_blobs().await,

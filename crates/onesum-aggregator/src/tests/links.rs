@@ -345,7 +345,8 @@ async fn a_first_start_without_the_ledger_names_the_ledger() {
 
 /// Leaves a roster change that accepts another binary for the leader to complete.
 async fn request_roster_change(cluster: &Cluster) -> onesum_quorum::LinkRequest {
-    let ledger = cluster.verify_ledger().await;
+    let admin = cluster.connect_admin();
+    let ledger = admin.verify_ledger().await.unwrap();
     let signing = ledger.sign_roster_change(cluster.get_owner_keys(), |roster| {
         roster.measurements.push(Digest([7; 32]))
     });
@@ -415,14 +416,9 @@ async fn replicas_that_were_reverted_across_a_roster_change_halt_the_task_until_
         .enclave
         .permit_link(&request_roster_change(&cluster).await);
     cluster.connect_admin().complete_link().await.unwrap();
-    cluster.roll_back_replicas(&disks);
-    // The ledger is intact, so the node is ready until its first probe of the replicas.
+    cluster.roll_back_replicas(&disks).await;
     let node = cluster.spawn_node().await;
-    wait_until_async("the halt", async || {
-        let reply = node.get(api::CURRENT_ROUND_PATH).await;
-        reply.is_err_and(|problem| problem.detail.contains("onesum recover"))
-    })
-    .await;
+    wait_for_reason(&node, "onesum recover").await;
     crash(node).await;
 
     cluster.recover_task().await;
@@ -433,4 +429,36 @@ async fn replicas_that_were_reverted_across_a_roster_change_halt_the_task_until_
         FIRST_RECOVERED_ROUND,
     )
     .await;
+}
+
+/// Such a call leaves the replicas as if their snapshots had been taken just after the roster change.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delayed_roster_change_that_reaches_reverted_replicas_hides_no_outcome_and_no_receipt() {
+    for has_outcome in [false, true] {
+        let cluster = Cluster::new(2);
+        let disks = cluster.take_replica_snapshots();
+        cluster
+            .enclave
+            .permit_link(&request_roster_change(&cluster).await);
+        cluster.connect_admin().complete_link().await.unwrap();
+        let state = cluster.enclave.connect().fetch_state().await.unwrap();
+        let node = cluster.start_node().await;
+        let phones = cluster.fill_round(&node, 1_000).await;
+        if has_outcome {
+            cluster.close_round().await;
+            cluster.assert_published(&node, &phones).await;
+        }
+        crash(node).await;
+
+        cluster.roll_back_replicas(&disks).await;
+        cluster.enclave.connect().relay_state(&state).await.unwrap();
+        if has_outcome {
+            wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
+        } else {
+            let node = cluster.start_node().await;
+            assert_eq!(fetch_chain(&node).await.links().len(), 2);
+            cluster.close_round().await;
+            cluster.assert_published(&node, &phones).await;
+        }
+    }
 }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode, Problem};
 use onesum_protocol::{Device, DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
-use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
 
@@ -55,12 +54,9 @@ async fn reboot_on_snapshot(
     reverts_replicas: bool,
 ) -> (TestNode, [Receipt; 3], Device) {
     let replicas = &cluster.enclave.replicas;
-    let idle_link_count = cluster.count_replica_links();
     let stop_node = async |node| {
         crash(node).await;
-        // A call that outlives the node would undo the revert.
-        wait_for_value(async || (cluster.count_replica_links() == idle_link_count).then_some(()))
-            .await;
+        cluster.wait_until_replicas_are_idle().await;
     };
     // This earlier wait keeps round 1 without an outcome.
     stop_node(cluster.start_node().await).await;

@@ -451,7 +451,7 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_waits_for_the_operator
     crash(node).await;
 
     cluster.ledger.restore_snapshot(&backup);
-    cluster.roll_back_replicas(&disks);
+    cluster.roll_back_replicas(&disks).await;
     let node = cluster.start_node().await;
     cluster.close_round().await;
     assert_round_stays_pending(&cluster, &node, RoundNumber(1)).await;
