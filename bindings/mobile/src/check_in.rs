@@ -75,6 +75,10 @@ impl Participant {
             Schedule::parse_reply(&task, status, &body)?.subtract_age(age)
         }) {
             Ok(mut schedule) => {
+                let may_be_wrong = schedule.spec_version < task.spec_version();
+                if let Some(step) = self.plan_specs_request(&mut cursor, may_be_wrong) {
+                    return Ok(Progress::Step(step));
+                }
                 if schedule.needs_confirmation
                     && let Some(step) = self.plan_confirmation(&mut cursor)
                 {

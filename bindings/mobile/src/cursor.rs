@@ -22,7 +22,7 @@ use crate::error::Result;
 use crate::operation::{ExtraRequest, Operation};
 
 /// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
@@ -39,7 +39,7 @@ const MAX_OVERLOAD_COUNT: u32 = 400;
 /// What a send that broke off is taken to have lost in flight. It bounds the number of tiny advances.
 const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
-/// The caches get no retry after this many failures, or after one that took [`DEFAULT_RETRY_TIMEOUT`].
+/// The caches get no retry after this many failures, after a timeout, or after one that took [`DEFAULT_RETRY_TIMEOUT`].
 const MAX_CACHE_FAILURE_COUNT: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub(crate) struct Cursor {
     /// Set while the request is not `operation`'s own.
     #[serde(default)]
     pub(crate) extra_request: Option<ExtraRequest>,
-    /// Whether the current URL has given its epochs since the last failure.
+    /// Whether the current URL has been asked for its epochs since the last failure.
     #[serde(default)]
     pub(crate) has_fetched_epochs: bool,
     /// Whether it has given the task's specs since then.
@@ -92,11 +92,10 @@ pub(crate) struct Cursor {
     /// The witnessed round whose outcome the current URL has confirmed since the last failure.
     #[serde(default)]
     pub(crate) confirmed_round: Option<RoundNumber>,
-    /// The latest rollback since the last success. It explains any later failure too: a witness halts
-    /// a reverted service.
+    /// The latest rollback since the last success. See [`RetryPolicy::shows_rollback`].
     #[serde(default)]
     pub(crate) rollback: Option<String>,
-    /// Whether no earlier request of the upload exists, so none can still be accepted.
+    /// Whether every earlier send of the upload was refused as `revoked`, so none can still be accepted.
     #[serde(default)]
     pub(crate) is_first_request: bool,
     /// The value of [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
@@ -314,7 +313,7 @@ impl Cursor {
         error: RequestError,
         retry_after: Option<Duration>,
     ) -> Result<()> {
-        if error.is_absence_claim() {
+        if error.to_unconfirmed_reply().is_some() {
             return match self.confirm_absence(&error)? {
                 true => Err(ClientError::from(error).into()),
                 false => Ok(()),
@@ -361,7 +360,19 @@ impl Cursor {
         self.count_failure(&error, retry_after)
     }
 
-    /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.
+    /// Like [`Self::record_failure`], once the current URL has been sent the witness that it contradicts.
+    pub(crate) fn record_rollback(&mut self, retry_after: Option<Duration>) -> Result<()> {
+        let (error, now) = (
+            RequestError::Connection("the aggregator is behind".into()),
+            self.time,
+        );
+        let policy = self.get_current_policy();
+        policy.delay_url(&error, retry_after, now);
+        policy.record_rollback();
+        self.schedule_retry(error, retry_after)
+    }
+
+    /// Records an [unconfirmed reply](RequestError::to_unconfirmed_reply), and returns whether it is final.
     /// Otherwise the next request goes to another aggregator.
     pub(crate) fn confirm_absence(&mut self, claim: &RequestError) -> Result<bool> {
         if self.was_at_cache {
@@ -370,7 +381,7 @@ impl Cursor {
         }
         let now = self.time;
         let _may_continue = self.get_policy().record_failure(claim, None, now);
-        self.confirm_reply(claim.to_absence_claim().map(UnconfirmedReply::Absence))
+        self.confirm_reply(claim.to_unconfirmed_reply())
     }
 
     /// Like [`Self::confirm_absence`], for a valid reply that another aggregator may improve on.
@@ -388,6 +399,26 @@ impl Cursor {
         self.rotate_url();
     }
 
+    /// Whether the caches have failed this transfer, other than by passing on an outage of their origin.
+    pub(crate) fn have_caches_failed(&self) -> bool {
+        self.fallback == Some(CacheFallback::WithRetries)
+    }
+
+    /// Sends the whole transfer to the aggregators.
+    pub(crate) fn skip_caches(&mut self) {
+        self.set_fallback(Some(CacheFallback::WithRetries));
+    }
+
+    /// Gives each cache only one request.
+    pub(crate) fn stop_cache_retries(&mut self) {
+        self.caches.iter_mut().for_each(RetryPolicy::stop_retrying);
+    }
+
+    /// Returns the index of the aggregator that got the request with this id, unless a cache got it.
+    pub(crate) fn find_aggregator_index(&self) -> Option<usize> {
+        (!self.was_at_cache).then(|| self.get_url_index())
+    }
+
     /// Moves to the next aggregator, whatever its failures.
     pub(crate) fn rotate_url(&mut self) {
         let url_index = (self.get_url_index() + 1) % self.limits.url_count;
@@ -401,8 +432,8 @@ impl Cursor {
         self.time = self.time.saturating_add(self.delay);
     }
 
-    /// The policy's timeout, for a request that an aggregator answers at once. A silent aggregator would
-    /// otherwise use up the margin of an upload.
+    /// The policy's timeout, for a request that a server answers at once. A silent aggregator or cache
+    /// would otherwise use up the margin of an upload.
     pub(crate) fn get_reply_timeout(&self) -> Option<Duration> {
         let is_prompt = matches!(
             (self.extra_request, self.operation),
@@ -416,9 +447,11 @@ impl Cursor {
                     _
                 )
         );
-        (self.aggregators.as_ref())
-            .filter(|_| is_prompt && self.find_cache_index().is_none())
-            .map(RetryPolicy::get_reply_timeout)
+        let policy = match self.find_cache_index() {
+            Some(_) => &self.caches,
+            None => &self.aggregators,
+        };
+        (policy.as_ref().filter(|_| is_prompt)).map(RetryPolicy::get_reply_timeout)
     }
 
     /// Recognizes a failure after [`Self::get_reply_timeout`], so that the policy doubles that timeout.
@@ -520,6 +553,7 @@ impl Cursor {
             self.cache_failure_count = self.cache_failure_count.saturating_add(1);
             if self.cache_failure_count >= MAX_CACHE_FAILURE_COUNT
                 || self.measure_request_age() >= DEFAULT_RETRY_TIMEOUT
+                || matches!(error, RequestError::Timeout(_))
             {
                 self.get_current_policy().stop_retrying();
             }
@@ -568,7 +602,8 @@ impl Cursor {
     }
 
     fn explain_failure(&self, last_error: OnesumError) -> OnesumError {
-        self.rollback.as_ref().map_or(last_error, |reason| {
+        let is_shown = self.aggregators.iter().any(RetryPolicy::shows_rollback);
+        (self.rollback.as_ref().filter(|_| is_shown)).map_or(last_error, |reason| {
             OnesumError::Rollback(format!(
                 "the service is behind what this device has seen, so it gets no upload: {reason}"
             ))

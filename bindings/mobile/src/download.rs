@@ -14,7 +14,7 @@ use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
 };
 use onesum_protocol::{
-    Digest, Receipt, RoundNumber, Task, Verdict, VerifiedOutcome,
+    Digest, Receipt, RoundNumber, Task, Verdict, VerificationError, VerifiedOutcome,
     compute_max_result_size_of_any_round,
 };
 
@@ -101,6 +101,8 @@ impl Participant {
             {
                 Err(gap.to_lost_outcome())
             }
+            // The stored outcome proves that the round and its predecessor exist.
+            Err(error) if file != ResultFile::Outcome => Err(error.disprove_denial(round)),
             checked => checked,
         };
         if let Err(error) = &checked
@@ -285,7 +287,13 @@ impl Participant {
         let Some(bytes) = self.read_result_file(round, ResultFile::Outcome)? else {
             return Ok(Some((ResultFile::Outcome, Expectation::Outcome(round))));
         };
-        let verified = verify_outcome(&task, round, &bytes)?;
+        let verified = match verify_outcome(&task, round, &bytes) {
+            // An unsigned entry has replaced the specs since. A new reply for the outcome makes them be fetched again.
+            Err(VerificationError::UnknownSpec) => {
+                return Ok(Some((ResultFile::Outcome, Expectation::Outcome(round))));
+            }
+            result => result?,
+        };
         let outcome = verified.outcome();
         let is_missing = |file: ResultFile| !self.store.contains(round, file.get_kind());
         let expect_blob = |file, path, digest| Some((file, Expectation::Blob { path, digest }));

@@ -164,8 +164,7 @@ impl Participant {
                     cursor.get_policy().record_witness_delivery();
                 }
                 cursor.is_at_prefix_holder = false;
-                let error = RequestError::Connection("the aggregator is behind".into());
-                cursor.record_failure(error, retry_after)?;
+                cursor.record_rollback(retry_after)?;
                 Ok(())
             }
             ExtraRequest::Epochs => {
@@ -176,7 +175,8 @@ impl Participant {
                     Ok(trust) => Ok(record_progress(&self.witnesses, &trust.task, None)?),
                     Err(error) => Err(error),
                 };
-                cursor.has_fetched_epochs |= result.is_ok();
+                // An error that suggests a new epoch must not repeat this request.
+                cursor.has_fetched_epochs = true;
                 result
             }
         };

@@ -124,7 +124,7 @@ impl From<ClientError> for OnesumError {
             | ClientError::TooSoon { .. } => Self::NotSelected,
             ClientError::UpdateReused { .. } => Self::UpdateReused,
             ClientError::Rollback(_) => Self::Rollback,
-            ClientError::RoundInGap(_) => Self::RoundClosed,
+            ClientError::RoundInGap(_) | ClientError::RoundNotAnnounced { .. } => Self::RoundClosed,
             ClientError::ReceiptSuperseded(_) => Self::ResultExpired,
             ClientError::StaleUpdate => Self::StaleUpdate,
             ClientError::PrivacyBudget(
@@ -156,6 +156,8 @@ impl From<ClientError> for OnesumError {
                 _ => Self::InvalidReply,
             },
             ClientError::Verification(VerificationError::ReceiptOmitted(_)) => Self::ReceiptOmitted,
+            // The specs are unsigned, so this is no verdict, and the next download fetches them again.
+            ClientError::Verification(VerificationError::UnknownSpec) => Self::InvalidReply,
             ClientError::Verification(_) | ClientError::Receipt(_) => Self::VerificationFailed,
             _ => Self::InvalidReply,
         };

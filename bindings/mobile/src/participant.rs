@@ -94,6 +94,8 @@ pub struct Participant {
     pub(crate) limits: RetryLimits,
     /// If set, each transfer starts at this aggregator.
     pub(crate) first_url_index: Option<usize>,
+    /// If set, no transfer asks a cache.
+    pub(crate) have_caches_failed: bool,
     pub(crate) schema: Option<Arc<Schema>>,
     pub(crate) thread_count: NonZeroUsize,
     urls: Vec<Url>,
@@ -140,6 +142,7 @@ impl Participant {
                 max_failure_count: config.max_failure_count,
             },
             first_url_index: None,
+            have_caches_failed: false,
             witnesses: WitnessFile(directory.join(DEVICE_FILE)),
             enrolment_urls: parse_optional_urls(&config.enrolment_urls)?,
             device: Arc::default(),
@@ -260,6 +263,9 @@ impl Participant {
 
     pub(crate) fn create_cursor_at(&self, operation: Operation, url_index: u32) -> Cursor {
         let mut cursor = Cursor::new(get_task_id(&self.trust), operation, url_index, self.limits);
+        if self.have_caches_failed {
+            cursor.skip_caches();
+        }
         if let Some(index) = self.first_url_index {
             (cursor.get_policy()).select_url(index % self.limits.url_count);
         }

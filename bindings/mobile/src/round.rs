@@ -102,6 +102,13 @@ impl Participant {
             }
             Ok(ControlFlow::Break(step)) => return Ok(step),
             Ok(ControlFlow::Continue(round)) => {
+                let (certified, task) = (&round.0.round, self.load_specs()?.task);
+                let may_be_wrong = !task.versions().is_empty()
+                    && task.for_round(certified.number()).spec_digest()
+                        != certified.task().spec_digest();
+                if let Some(step) = self.plan_specs_request(&mut cursor, may_be_wrong) {
+                    return Ok(step);
+                }
                 if let Some(step) = self.send_confirmation(&mut cursor, &round)? {
                     return Ok(step);
                 }

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use onesum_client::{
-    DeviceStore, Evidence, MAX_EVIDENCE_REQUEST_COUNT, RequestError, Settlement, check_round_status,
+    AbsenceClaim, DeviceStore, Evidence, MAX_EVIDENCE_REQUEST_COUNT, RequestError, Settlement,
+    check_round_status,
 };
 use onesum_protocol::{Digest, RoundNumber};
 
@@ -84,7 +85,12 @@ impl Participant {
         let weight = match result {
             Ok(()) => 1,
             // A false claim costs only the refund, so it is not confirmed with the other aggregators.
-            Err(error) if error.is_absence_claim() => {
+            Err(error)
+                if matches!(
+                    error.to_absence_claim(),
+                    Some(AbsenceClaim::Gap | AbsenceClaim::Expired | AbsenceClaim::Lost)
+                ) =>
+            {
                 let absence = Settlement::from_absence(&self.load_trust()?.task, evidence.round());
                 self.open_device()?.record_settlement(&absence)?;
                 1

@@ -115,7 +115,7 @@ impl RoundStore {
             .map_err(|cause| FileError::new("read", &self.directory, cause))
     }
 
-    fn delete_with_prefix(&self, prefix: &str) -> Result<(), FileError> {
+    pub(crate) fn delete_with_prefix(&self, prefix: &str) -> Result<(), FileError> {
         for name in self.list_names()? {
             if name.starts_with(prefix) {
                 let path = self.directory.join(name);
@@ -125,7 +125,7 @@ impl RoundStore {
         Ok(())
     }
 
-    fn list_names(&self) -> Result<Vec<String>, FileError> {
+    pub(crate) fn list_names(&self) -> Result<Vec<String>, FileError> {
         let list = || {
             fs::read_dir(&self.directory)?
                 .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))

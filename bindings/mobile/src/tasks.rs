@@ -6,6 +6,7 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_client::{
     RequestError, WitnessStore, check_status, find_pinned_schema, get_task_name, read_text_file,
@@ -28,6 +29,9 @@ use crate::store::RoundStore;
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 pub(crate) const SPECS_FILE: &str = "specs";
+
+/// Bounds the effect of a false spec that never selects the device, which then sees no certificate.
+const MAX_SPECS_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[uniffi::export]
 impl Participant {
@@ -115,6 +119,19 @@ impl Participant {
         }))
     }
 
+    /// Returns the request for the specs if the stored ones `may_be_wrong`, or have passed [`MAX_SPECS_AGE`], unless
+    /// the current URL has given its own. They are unsigned, and a recovery can drop a reshape.
+    pub(crate) fn plan_specs_request(
+        &self,
+        cursor: &mut Cursor,
+        may_be_wrong: bool,
+    ) -> Option<Step> {
+        let metadata = self.store.get_directory().join(SPECS_FILE).metadata();
+        let is_old = (metadata.and_then(|metadata| metadata.modified()))
+            .is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_SPECS_AGE));
+        ((may_be_wrong || is_old) && !cursor.has_fetched_specs).then(|| self.request_specs(cursor))
+    }
+
     pub(crate) fn request_specs(&self, cursor: &mut Cursor) -> Step {
         cursor.extra_request = Some(ExtraRequest::Specs);
         self.build_task_request(cursor, &build_entry_path(&self.trust.task.id().to_string()))
@@ -197,7 +214,14 @@ impl Participant {
         if is_named && self.witnesses.load_task_view(&trust.task)?.is_name_reused {
             return Ok(Err(RequestError::UnknownTask));
         }
-        self.write_specs(&trust)?;
+        // Only a request that a certificate or a check-in has prompted may drop a stored spec.
+        let directory = self
+            .get_root_directory()
+            .join(get_task_id(&trust).to_string());
+        let stored = read_versions_file(&directory.join(SPECS_FILE)).unwrap_or_default();
+        if stored.is_empty() || !stored.starts_with(trust.task.versions()) {
+            self.write_specs(&trust)?;
+        }
         if is_named {
             write_file_atomically(
                 &self.build_name_path(name),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use onesum_client::{
     ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
-    WitnessStore, check_round_status, compute_send_budget, keep_receipt,
+    WitnessStore, check_round_status, check_status, compute_send_budget, keep_receipt,
     prepare_upload_with_threads,
 };
 use onesum_protocol::api::{ErrorCode, Problem};
@@ -137,7 +137,11 @@ impl Participant {
         let State::Pending(ticket) = state else {
             return self.report_state(state);
         };
-        let is_first_request = std::mem::take(&mut cursor.is_first_request);
+        let is_revoked = exchange.reply.as_ref().is_ok_and(|(status, body)| {
+            check_status(*status, body).is_err_and(|error| error.code() == Some(ErrorCode::Revoked))
+        });
+        let is_first_request = cursor.is_first_request;
+        cursor.is_first_request &= was_lookup || is_revoked;
         let result = self.interpret_exchange(cursor, &ticket, was_lookup, exchange);
         if let Err(OnesumError::StaleRoundKeys(_)) = &result {
             self.store.delete(round, RECORD_KIND)?;
@@ -294,7 +298,9 @@ impl Participant {
             Ok((status, body)) => {
                 let trust = self.load_trust()?;
                 if let Err(error) = check_round_status(&trust.task, ticket.round, status, &body)
-                    && error.is_absence_claim()
+                    && error.to_unconfirmed_reply().is_some()
+                    // The app prepares the update again, so a confirmation would only cost another body.
+                    && (was_lookup || error.code() != Some(ErrorCode::StaleRoundKeys))
                     && !cursor.confirm_absence(&error)?
                 {
                     return Ok(self.request_lookup(cursor, ticket));
@@ -326,6 +332,7 @@ impl Participant {
                 return self.send_suffix(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
+                cursor.get_policy().record_open_round();
                 cursor.record_upload_prefix(offset);
                 if self
                     .witnesses

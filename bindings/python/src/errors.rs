@@ -122,9 +122,9 @@ impl IntoPyErr for ClientError {
             }
             Self::Rollback(_) | Self::TaskNameReused(_) => RollbackError::new_err(message),
             Self::RoundInGap(gap) => RoundInGapError::new_err((message, gap.next_round.0)),
-            Self::RoundPassed { .. } | Self::ReceiptSuperseded(_) => {
-                convert_refusal(message, ErrorCode::RoundClosed)
-            }
+            Self::RoundPassed { .. }
+            | Self::RoundNotAnnounced { .. }
+            | Self::ReceiptSuperseded(_) => convert_refusal(message, ErrorCode::RoundClosed),
             Self::Refused(problem) => convert_refusal(message, problem.code),
             Self::RequestsFailed(failures) => {
                 convert_failures(message, failures.iter().map(|failure| &failure.error))
@@ -258,6 +258,8 @@ fn convert_failures<'a>(
         match error {
             // That URL does not serve the task, so it says nothing about the others.
             _ if is_outage && error.code() == Some(ErrorCode::NotFound) => {}
+            // The other URLs have not confirmed it.
+            _ if error.is_absence_claim() => {}
             RequestError::Problem(problem) if !problem.retry => {
                 return convert_refusal(message, problem.code);
             }

@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use onesum_client::{ClientError, Gap, OutcomeFollower, Wait};
 use onesum_protocol::RoundNumber;
-use onesum_protocol::api::ErrorCode;
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
@@ -115,14 +114,7 @@ async fn stop_at_pending<T>(
     fetch: impl Future<Output = Result<T, ClientError>>,
 ) -> Result<Option<Result<T, Gap>>, ClientError> {
     match separate_gap(fetch).await {
-        Err(ClientError::Refused(problem))
-            if matches!(
-                problem.code,
-                ErrorCode::OutcomePending | ErrorCode::TaskRetired
-            ) =>
-        {
-            Ok(None)
-        }
+        Err(error) if error.is_end_of_chain() => Ok(None),
         result => result.map(Some),
     }
 }

@@ -68,6 +68,8 @@ impl Client {
                 fetched_at = Instant::now();
             }
             schedule.exclude_rounds(selection.round);
+            // One aggregator must not refuse every round.
+            aggregators.rotate_urls();
         }
     }
 
@@ -110,6 +112,7 @@ impl Client {
                 }
                 result => result?,
             };
+            schedule.check_selection(selection)?;
             let UploadWait { delay, is_last } = schedule.plan_upload_wait(selection);
             (self.aggregators).report_progress(Progress::WaitingToStart { round, delay });
             sleep(delay).await;

@@ -145,6 +145,16 @@ impl Client {
         })
     }
 
+    /// Returns a client whose every fetch retries for `outage_timeout`. It is for all the steps that precede a
+    /// submission to a named round, since giving up would lose the update.
+    #[must_use]
+    pub fn with_outage_timeout(&self) -> Self {
+        Self {
+            aggregators: self.aggregators.with_outage_timeout(),
+            ..self.clone()
+        }
+    }
+
     /// Returns a client that adds the size of each reply to `counter`.
     pub(crate) fn with_counter(&self, counter: &DownloadCounter) -> Self {
         Self {
@@ -257,14 +267,6 @@ impl Client {
             true => self.retry_during_outage(operation).await,
             false => operation().await,
         }
-    }
-
-    /// Returns a client that asks only the aggregators, unless this one has no download URL either.
-    pub(crate) fn bypass_caches(&self) -> Option<Self> {
-        self.caches.as_ref().map(|_| Self {
-            caches: None,
-            ..self.clone()
-        })
     }
 
     pub(crate) fn with_witness(&self, witness: Witness) -> Aggregators {

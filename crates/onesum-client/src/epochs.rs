@@ -99,7 +99,7 @@ pub fn verify_outcome_reply(
         _ if error.code() == Some(ErrorCode::OutcomePending) => {
             RollbackError::MissingOutcome(round).into()
         }
-        _ => error,
+        _ => error.disprove_denial(round),
     })?;
     let outcome = verify_outcome(task, round, body)?;
     merge_progress(&mut known.clone(), task, Some(&outcome))?;

@@ -11,7 +11,9 @@ use onesum_protocol::{
 };
 use url::Url;
 
-use crate::{BudgetError, BundleError, DeviceError, FileError, Gap, RollbackError};
+use crate::{
+    BudgetError, BundleError, DeviceError, FileError, Gap, RollbackError, UnconfirmedReply,
+};
 
 /// Why an operation failed for good. Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -137,6 +139,12 @@ pub enum ClientError {
         requested: RoundNumber,
         open: RoundNumber,
     },
+    /// A false check-in has named the round. The update is still unused.
+    #[error("round {selected} is not announced, since the open round is {open}; check in again")]
+    RoundNotAnnounced {
+        selected: RoundNumber,
+        open: RoundNumber,
+    },
     /// No body is sent to a service in that state. An update that was not yet prepared is still unused.
     #[error(
         "the service is behind what this client has seen, as after a restore from a snapshot or a copy: {0}. It gets no upload in that state; try again later, and if this persists the operator must run `onesum recover`"
@@ -152,7 +160,7 @@ pub enum ClientError {
     ReceiptSuperseded(RoundNumber),
     #[error("the epoch chain is invalid: {0}")]
     Epoch(EpochError),
-    /// An aggregator's unsigned final refusal, which another aggregator would repeat.
+    /// An unsigned final refusal, which no other aggregator has disproved. See [`RetryPolicy`](crate::RetryPolicy).
     #[error("{0}")]
     Refused(Problem),
     /// Every URL failed permanently, or the retry timeout elapsed.
@@ -194,11 +202,18 @@ impl ClientError {
             Self::ModelPending(_) => Some(ErrorCode::ModelPending),
             Self::RoundInGap(_) => Some(ErrorCode::RoundInGap),
             Self::Reply(error) => error.code(),
-            Self::RequestsFailed(failures) => {
-                failures.iter().find_map(|failure| failure.error.code())
-            }
+            // A claim that the other URLs have not confirmed is no answer.
+            Self::RequestsFailed(failures) => (failures.iter().map(|failure| &failure.error))
+                .filter(|error| !error.is_absence_claim())
+                .find_map(RequestError::code),
             _ => None,
         }
+    }
+
+    /// Whether this error of an `OutcomeFollower` says that its next round has no
+    /// outcome, yet or for good.
+    pub fn is_end_of_chain(&self) -> bool {
+        matches!(self, Self::Refused(problem) if denies_outcome(problem))
     }
 }
 
@@ -270,12 +285,16 @@ pub enum RequestError {
     UnknownSpecVersion(u32),
 }
 
-/// Why an aggregator says that a round or its files do not exist. A later variant excuses less, and so
+/// Why an aggregator says that a task, a round or its files do not exist. A later variant excuses less, and so
 /// wins a tie.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
 pub enum AbsenceClaim {
+    /// No task has the name or the id.
+    UnknownTask,
+    /// The task has ended before the round.
+    Retired,
     /// A recovery gave the round up.
     Gap,
     /// The files have passed their retention.
@@ -345,7 +364,7 @@ impl RequestError {
         )
     }
 
-    /// Whether the reply says that a round's certificate or files do not exist. That is unsigned, and
+    /// Whether the reply says that a task, a round or its files do not exist. That is unsigned, and
     /// any aggregator that serves them disproves it, so ask the others before believing it.
     pub fn is_absence_claim(&self) -> bool {
         self.to_absence_claim().is_some()
@@ -357,7 +376,30 @@ impl RequestError {
             (Self::RoundInGap(_), _) => Some(AbsenceClaim::Gap),
             (_, Some(ErrorCode::ResultExpired)) => Some(AbsenceClaim::Expired),
             (_, Some(ErrorCode::OutcomeLost)) => Some(AbsenceClaim::Lost),
+            (_, Some(ErrorCode::TaskRetired)) => Some(AbsenceClaim::Retired),
+            (_, Some(ErrorCode::UnknownTask)) => Some(AbsenceClaim::UnknownTask),
             _ => None,
+        }
+    }
+
+    /// Classifies a reply that would end the operation, but that another aggregator may disprove. Ask those
+    /// with a [`RetryPolicy`](crate::RetryPolicy) before believing it.
+    pub fn to_unconfirmed_reply(&self) -> Option<UnconfirmedReply> {
+        let refusal = self.code().filter(|_| self.is_final_refusal());
+        (self.to_absence_claim().map(UnconfirmedReply::Absence))
+            .or(refusal.map(UnconfirmedReply::Refusal))
+    }
+
+    /// For a request about `round`, whose outcome a certificate has proved to exist: makes a reply that denies
+    /// that outcome a temporary failure.
+    #[must_use]
+    pub fn disprove_denial(self, round: RoundNumber) -> Self {
+        match self {
+            Self::Problem(problem) if denies_outcome(&problem) => {
+                let detail = format!("round {round} has an outcome, but the reply is: {problem}");
+                Self::Problem(Problem::new(ErrorCode::Unavailable, detail))
+            }
+            error => error,
         }
     }
 
@@ -380,8 +422,6 @@ impl RequestError {
                     | WrongModel
                     | ModelConflict
                     | ModelNotPublished
-                    | ErrorCode::UnknownTask
-                    | ErrorCode::TaskRetired
                     | ErrorCode::LimitExceeded
                     | ErrorCode::StaleRequest
                     | ErrorCode::TaskConflict
@@ -419,6 +459,13 @@ impl From<ReceiptError> for ClientError {
     fn from(error: ReceiptError) -> Self {
         Self::Receipt(error)
     }
+}
+
+fn denies_outcome(problem: &Problem) -> bool {
+    matches!(
+        problem.code,
+        ErrorCode::OutcomePending | ErrorCode::TaskRetired
+    )
 }
 
 fn describe_model(digest: &ModelDigest) -> String {

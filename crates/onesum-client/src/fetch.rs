@@ -309,7 +309,11 @@ impl Client {
                 sleep_until(started_at + MIN_POLL_INTERVAL).await;
             }
         };
-        let pending = match aggregators.fetch(path, parse).await? {
+        // A wait goes on to ask other URLs anyway.
+        let is_waiting = wait == Wait::UntilFinal;
+        let is_tentative = |result: &Result<_, _>| result.is_err() && !is_waiting;
+        let urls = aggregators.with_waiting(is_waiting);
+        let pending = match urls.fetch_confirmed(path, parse, is_tentative).await?.0 {
             Ok(outcome) => return Ok(outcome),
             Err(pending) => pending,
         };
@@ -426,9 +430,22 @@ impl Client {
         };
         let mut result = self.fetch_outcome(round, Wait::NonBlocking).await;
         // The outcome exists, so "pending" comes from a cache, or from an aggregator that lags.
-        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending)) {
-            let client = self.bypass_caches().unwrap_or_else(|| self.clone());
-            result = client.fetch_outcome(round, Wait::UntilFinal).await;
+        if result.as_ref().is_err_and(ClientError::is_end_of_chain) {
+            let fetch = |witness: Witness| async move {
+                let parse = |status, body: &[u8]| {
+                    verify_outcome_reply(
+                        &self.get_latest_trust().task,
+                        &witness,
+                        round,
+                        status,
+                        body,
+                    )
+                    .map_err(|error| error.disprove_denial(round))
+                };
+                let aggregators = self.with_witness(witness.clone());
+                aggregators.fetch(&build_outcome_path(round), parse).await
+            };
+            result = (self.fetch_and_witness_outcome(round, fetch, &AtomicBool::new(false))).await;
         }
         match result {
             Err(ClientError::RoundInGap(gap)) => Err(gap.to_lost_outcome().into()),

@@ -4,7 +4,7 @@ use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerifiedOutcome};
 
 use crate::result::get_abort_reason;
-use crate::{Client, ClientError, RoundResult, Wait};
+use crate::{Client, ClientError, RequestError, RoundResult, Wait};
 
 /// Yields each round once, in order, and checks each outcome's link to the one before it.
 ///
@@ -49,7 +49,14 @@ impl OutcomeFollower {
         let outcome = self.peek_outcome(wait).await?;
         let (is_waiting, fetch_sum) = (self.is_waiting(wait), || self.client.fetch_sum(&outcome));
         let sum = match get_abort_reason(&outcome) {
-            None => Some(self.client.retry_if_waiting(is_waiting, fetch_sum).await?),
+            None => match self.client.retry_if_waiting(is_waiting, fetch_sum).await {
+                // The round exists, so no refusal of its sum is the end of the chain.
+                Err(ClientError::Refused(problem)) => {
+                    let error = RequestError::Problem(problem);
+                    return Err(error.disprove_denial(self.next_round).into());
+                }
+                sum => Some(sum?),
+            },
             Some(_) => None,
         };
         self.advance(&outcome);

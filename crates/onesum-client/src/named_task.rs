@@ -1,5 +1,6 @@
 //! Finds a task by its name, and follows its specs and schemas. `specs.rs` has the checks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use onesum_protocol::api::ErrorCode;
@@ -8,8 +9,8 @@ use onesum_protocol::{FIRST_TASK_NAME, RoundNumber, Task, Trust, check_task_name
 use onesum_tensors::Schema;
 
 use crate::{
-    Aggregators, Client, ClientError, MAX_CATALOGUE_BYTES, TaskOptionsError, find_pinned_schema,
-    verify_entry_reply, verify_schema_reply,
+    Aggregators, Client, ClientError, MAX_CATALOGUE_BYTES, TaskOptionsError, Wait,
+    find_pinned_schema, verify_entry_reply, verify_schema_reply,
 };
 
 impl Client {
@@ -30,16 +31,52 @@ impl Client {
         };
         let fetch = |urls: Aggregators| async move {
             urls.with_max_reply_bytes(MAX_CATALOGUE_BYTES)
-                .fetch(path, parse)
+                .fetch_confirmed(path, parse, |_| true)
                 .await
         };
-        let trust = first
-            .fetch_cacheable(first.begin_operation().await?, fetch)
-            .await?;
+        let trust = match (first.fetch_cacheable(first.begin_operation().await?, fetch)).await? {
+            (trust, None) => trust,
+            (trust, Some(other)) => Box::pin(self.select_later_entry([trust, other])).await?,
+        };
         let is_found_by_name = trust.task.id().to_string() != name_or_id;
         let client = self.with_task_trust(trust, is_found_by_name)?;
         client.load_witness().await?;
         Ok(client)
+    }
+
+    /// Chooses between two URLs' entries for one name. Any server can invent a later task, so that needs a certificate.
+    async fn select_later_entry(&self, mut entries: [Trust; 2]) -> Result<Trust, ClientError> {
+        entries.sort_by_key(|Trust { task, .. }| {
+            let created_task_count = task.definition().map(|first| first.created_task_count);
+            (created_task_count, task.versions().len())
+        });
+        let [earlier, later] = entries;
+        if earlier.task.id() == later.task.id() {
+            return Ok(later);
+        }
+        let client = self.with_task_trust(later.clone(), false)?;
+        let proof = match client.fetch_and_witness_round().await {
+            Err(error) if error.code() == Some(ErrorCode::TaskRetired) => {
+                let first_round = client
+                    .get_latest_trust()
+                    .task
+                    .root()
+                    .parameters()
+                    .first_round;
+                (client.fetch_outcome(first_round, Wait::NonBlocking).await).map(drop)
+            }
+            result => result.map(drop),
+        };
+        match proof {
+            Ok(()) | Err(ClientError::RoundInGap(_)) => Ok(later),
+            Err(error)
+                if error.is_outage()
+                    && !list_codes(&error).contains(&Some(ErrorCode::NotFound)) =>
+            {
+                Err(error)
+            }
+            Err(_) => Ok(earlier),
+        }
     }
 
     /// Asks each aggregator at most once for the task's specs, and returns whether they have changed. Other
@@ -51,17 +88,22 @@ impl Client {
     /// Like [`Self::refresh_specs`], but fails in an outage, since the task may then have a spec that the client lacks.
     pub async fn try_refresh_specs(&self) -> Result<bool, ClientError> {
         let known = self.get_latest_trust();
-        match self.fetch_specs(self.aggregators.without_retries()).await {
+        match self.fetch_specs().await {
             Err(error) if error.is_outage() => Err(error),
             _ => Ok(self.get_latest_trust().task.versions() != known.task.versions()),
         }
     }
 
-    pub(crate) async fn fetch_specs(&self, aggregators: Aggregators) -> Result<(), ClientError> {
+    async fn fetch_specs(&self) -> Result<(), ClientError> {
         let path = build_entry_path(&self.trust.task.id().to_string());
         let parse = |status, body: &[u8]| self.latest_trust.apply_entry_reply(status, body);
-        let aggregators = aggregators.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
-        aggregators.fetch(&path, parse).await.map(drop)
+        let aggregators =
+            (self.aggregators.without_retries()).with_max_reply_bytes(MAX_CATALOGUE_BYTES);
+        let (last, earlier) = (aggregators.fetch_confirmed(&path, parse, Option::is_some)).await?;
+        match (last.into_iter().chain(earlier.flatten())).max_by_key(Vec::len) {
+            Some(versions) => self.latest_trust.truncate_versions(&versions),
+            None => Ok(()),
+        }
     }
 
     /// Returns the schema of `spec`, which is a round's [`task`](onesum_protocol::Round::task). It is `None` if the
@@ -86,7 +128,9 @@ impl Client {
             Some(schema) => schema,
             None if spec.spec().is_none() => return Ok(None),
             None => match self.fetch_cacheable(self.aggregators.clone(), fetch).await {
-                Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(None),
+                Err(error) if list_codes(&error) == [Some(ErrorCode::NotFound)].into() => {
+                    return Ok(None);
+                }
                 result => result?,
             },
         };
@@ -116,5 +160,15 @@ impl Client {
         let trust = (self.file_trust.for_versions(&[]))
             .and_then(|trust| trust.with_epochs(&latest.task.to_chain()));
         self.with_task_trust(trust.map_err(ClientError::Epoch)?, false)
+    }
+}
+
+/// Lists the codes with which the URLs have failed.
+fn list_codes(error: &ClientError) -> BTreeSet<Option<ErrorCode>> {
+    match error {
+        ClientError::RequestsFailed(failures) => {
+            BTreeSet::from_iter(failures.iter().map(|failure| failure.error.code()))
+        }
+        error => [error.code()].into(),
     }
 }

@@ -7,7 +7,9 @@
 //!
 //! An [absence claim](RequestError::is_absence_claim) ends the transfer only once every URL has been
 //! tried: at once if most of them made it, and otherwise when the transfer would end anyway. So does a
-//! [provisional reply](RetryPolicy::record_provisional_reply).
+//! [provisional reply](RetryPolicy::record_provisional_reply). Any other refusal, and a
+//! [tentative reply](RetryPolicy::record_tentative_reply), ends it once a second URL has repeated it, or every
+//! other URL has been asked once more.
 
 use std::time::Duration;
 
@@ -67,6 +69,9 @@ pub struct RetryPolicy {
     paused_until: Duration,
     /// Sends in a row that added nothing to an upload's prefix.
     broken_send_count: u32,
+    /// Whether the transfer ends once every URL has been tried, since it only awaits a confirmation.
+    #[serde(default)]
+    is_confirming: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,6 +81,9 @@ struct UrlState {
     timeout_count: u32,
     standing: Standing,
     has_witness: bool,
+    /// Whether its last reply contradicted the witness, or an earlier one did and it then accepted the witness.
+    #[serde(default)]
+    is_behind: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +102,10 @@ pub enum UnconfirmedReply {
     Absence(AbsenceClaim),
     /// See [`RetryPolicy::record_provisional_reply`].
     Provisional,
+    /// A final refusal with this code.
+    Refusal(ErrorCode),
+    /// See [`RetryPolicy::record_tentative_reply`].
+    Tentative,
 }
 
 impl RetryPolicy {
@@ -117,6 +129,7 @@ impl RetryPolicy {
             first_overload_at: None,
             paused_until: Duration::ZERO,
             broken_send_count: 0,
+            is_confirming: false,
         }
     }
 
@@ -138,7 +151,7 @@ impl RetryPolicy {
 
     /// Returns the index of the next request's URL and its earliest time, or `None` if the transfer ends.
     ///
-    /// Once most URLs agree, one that `is_silent` counts as tried. Otherwise a command that meets many
+    /// Once most URLs agree, or only a confirmation is missing, one that `is_silent` counts as tried. Otherwise a command that meets many
     /// claims would wait for one paused aggregator each time.
     pub fn plan_request(
         &mut self,
@@ -166,12 +179,33 @@ impl RetryPolicy {
         let ready_at = self.urls[url_index].ready_at.max(self.paused_until);
         let is_overdue = (self.failing_since)
             .is_some_and(|since| ready_at.max(now).saturating_sub(since) >= self.timeout);
-        let has_majority =
-            (self.count_leading_replies()).is_some_and(|(count, _)| 2 * count > self.urls.len());
+        let has_reply = self.has_majority() || self.is_confirming;
         let has_tried_all = self.urls.iter().enumerate().all(|(index, state)| {
-            state.standing != Standing::Untried || (has_majority && is_silent(index))
+            state.standing != Standing::Untried || (has_reply && is_silent(index))
         });
-        (!(is_overdue || has_majority) || !has_tried_all).then_some((url_index, ready_at))
+        let has_ended = self.has_confirmed_reply() || (has_tried_all && (is_overdue || has_reply));
+        (!has_ended).then_some((url_index, ready_at))
+    }
+
+    /// Whether most URLs have given the [leading reply](Self::find_leading_reply).
+    pub fn has_majority(&self) -> bool {
+        (self.count_leading_replies()).is_some_and(|(count, _)| 2 * count > self.urls.len())
+    }
+
+    /// Whether two URLs have given the same refusal, or a tentative reply. No other request needs to end then.
+    pub fn has_confirmed_reply(&self) -> bool {
+        (self.list_unconfirmed_replies())
+            .any(|reply| reply.needs_one_confirmation() && self.count_replies(reply) > 1)
+    }
+
+    /// Whether a transfer that has failed shows that the service is behind the device's witness.
+    ///
+    /// A service that is behind halts once it has the witness, so that explains every later failure. Otherwise
+    /// the URL may only have lagged, and any that is unreachable may be current.
+    pub fn shows_rollback(&self) -> bool {
+        let may_be_current = |url: &UrlState| url.standing == Standing::Retryable && !url.is_behind;
+        let is_undisputed = !self.urls.iter().any(may_be_current);
+        (self.urls.iter()).any(|url| url.is_behind && (url.has_witness || is_undisputed))
     }
 
     /// Returns the reply with which an ended transfer ends, if any, after the index of a URL that gave it.
@@ -223,6 +257,17 @@ impl RetryPolicy {
         self.urls[self.url_index].has_witness = true;
     }
 
+    /// Records that the current URL's last failure was a [`RequestError::Rollback`], for a caller that has
+    /// recorded another error in its place.
+    pub fn record_rollback(&mut self) {
+        self.urls[self.url_index].is_behind = true;
+    }
+
+    /// Records that the current URL asks for an upload's body. Another URL's refusal then ends no retry.
+    pub fn record_open_round(&mut self) {
+        self.is_confirming = false;
+    }
+
     /// Restarts the timeout and the current URL's backoff.
     pub fn record_progress(&mut self) {
         (self.failing_since, self.overload_count) = (None, 0);
@@ -245,6 +290,7 @@ impl RetryPolicy {
     /// Restarts the timeout, unless the caller has lowered it. Only an open round refuses an upload as
     /// `overloaded`, and its close gives the upload a verdict.
     pub fn record_overloaded_upload(&mut self, now: Duration) {
+        self.record_open_round();
         let duration = now.saturating_sub(*self.first_overload_at.get_or_insert(now));
         if self.timeout >= DEFAULT_OUTAGE_TIMEOUT && duration < MAX_OVERLOAD_DURATION {
             self.failing_since = None;
@@ -259,7 +305,13 @@ impl RetryPolicy {
     /// Records that the current URL gave a valid reply, which another URL may improve on.
     pub fn record_provisional_reply(&mut self, now: Duration) {
         self.failing_since.get_or_insert(now);
-        self.urls[self.url_index].standing = Standing::Unconfirmed(UnconfirmedReply::Provisional);
+        self.record_unconfirmed_reply(UnconfirmedReply::Provisional);
+    }
+
+    /// Records that the current URL gave a valid reply, which may be outdated. Unlike a provisional reply, it
+    /// outweighs every claim and refusal.
+    pub fn record_tentative_reply(&mut self) {
+        self.record_unconfirmed_reply(UnconfirmedReply::Tentative);
     }
 
     /// Records the current URL's failure. Returns whether another request could succeed.
@@ -270,12 +322,12 @@ impl RetryPolicy {
         retry_after: Option<Duration>,
         now: Duration,
     ) -> bool {
-        if let Some(claim) = error.to_absence_claim().filter(|_| !self.is_cache) {
-            if self.list_absence_claims().next().is_none() {
+        if let Some(reply) = error.to_unconfirmed_reply().filter(|_| !self.is_cache) {
+            let is_absence = |reply| matches!(reply, UnconfirmedReply::Absence(_));
+            if is_absence(reply) && !self.list_unconfirmed_replies().any(is_absence) {
                 (self.failing_since, self.timeout) = (Some(now), self.absence_timeout);
             }
-            self.urls[self.url_index].standing =
-                Standing::Unconfirmed(UnconfirmedReply::Absence(claim));
+            self.record_unconfirmed_reply(reply);
             return true;
         }
         if error.is_final_refusal() || (self.is_cache && matches!(error, RequestError::Rollback(_)))
@@ -314,6 +366,25 @@ impl RetryPolicy {
         state.failure_count = state.failure_count.saturating_add(1);
         state.timeout_count = state.timeout_count.saturating_add(is_timeout.into());
         state.standing = Standing::Retryable;
+        state.is_behind =
+            matches!(error, RequestError::Rollback(_)) || (state.is_behind && state.has_witness);
+    }
+
+    fn record_unconfirmed_reply(&mut self, reply: UnconfirmedReply) {
+        if reply.needs_one_confirmation() {
+            self.is_confirming = true;
+            // A failure from before this reply does not count as the one request for its confirmation.
+            if !self
+                .list_unconfirmed_replies()
+                .any(UnconfirmedReply::needs_one_confirmation)
+            {
+                for url in (self.urls.iter_mut()).filter(|url| url.standing == Standing::Retryable)
+                {
+                    (url.standing, url.ready_at) = (Standing::Untried, Duration::ZERO);
+                }
+            }
+        }
+        self.urls[self.url_index].standing = Standing::Unconfirmed(reply);
     }
 
     fn is_usable(&self, url_index: usize) -> bool {
@@ -323,28 +394,44 @@ impl RetryPolicy {
         )
     }
 
-    /// Returns the reply that most URLs have given, after their count. An absence claim wins a tie.
+    /// Returns the reply that most URLs have given, after their count.
     fn count_leading_replies(&self) -> Option<(usize, UnconfirmedReply)> {
-        let claims = self.list_absence_claims();
-        let count_claims = |kind| claims.clone().filter(|&claim| claim == kind).count();
-        let leading = claims.clone().map(|kind| (count_claims(kind), kind)).max();
-        let provisional = Standing::Unconfirmed(UnconfirmedReply::Provisional);
-        let provisional_count =
-            (self.urls.iter().filter(|url| url.standing == provisional)).count();
-        match leading {
-            Some((count, claim)) if count >= provisional_count => {
-                Some((count, UnconfirmedReply::Absence(claim)))
-            }
-            _ => (provisional_count > 0)
-                .then_some((provisional_count, UnconfirmedReply::Provisional)),
-        }
+        (self.list_unconfirmed_replies())
+            .map(|reply| (self.count_replies(reply), reply))
+            .max_by_key(|&(count, reply)| {
+                (reply == UnconfirmedReply::Tentative, count, reply.rank())
+            })
     }
 
-    fn list_absence_claims(&self) -> impl Iterator<Item = AbsenceClaim> + Clone {
+    fn count_replies(&self, reply: UnconfirmedReply) -> usize {
+        (self.list_unconfirmed_replies())
+            .filter(|&other| other == reply)
+            .count()
+    }
+
+    fn list_unconfirmed_replies(&self) -> impl Iterator<Item = UnconfirmedReply> {
         self.urls.iter().filter_map(|url| match url.standing {
-            Standing::Unconfirmed(UnconfirmedReply::Absence(claim)) => Some(claim),
+            Standing::Unconfirmed(reply) => Some(reply),
             _ => None,
         })
+    }
+}
+
+impl UnconfirmedReply {
+    fn needs_one_confirmation(self) -> bool {
+        matches!(self, Self::Refusal(_) | Self::Tentative)
+    }
+
+    /// The higher rank wins a tie. A claim that would end an audit with success loses each.
+    fn rank(self) -> (u8, Option<AbsenceClaim>) {
+        match self {
+            Self::Absence(claim @ (AbsenceClaim::UnknownTask | AbsenceClaim::Retired)) => {
+                (0, Some(claim))
+            }
+            Self::Refusal(_) => (1, None),
+            Self::Provisional | Self::Tentative => (2, None),
+            Self::Absence(claim) => (3, Some(claim)),
+        }
     }
 }
 

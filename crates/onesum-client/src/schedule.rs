@@ -143,6 +143,8 @@ pub struct Schedule {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     /// Whether results wait until enough devices have fetched and confirmed the open round.
     pub needs_confirmation: bool,
+    /// The version of the task's latest spec. A lower one than the caller's may mean that a recovery has dropped that.
+    pub spec_version: u32,
     /// Never empty.
     rounds: Vec<ScheduledRound>,
     /// The intake time of the open round.
@@ -197,6 +199,7 @@ impl Schedule {
             pending_round: reply.pending_round,
             models: reply.models,
             needs_confirmation: reply.needs_confirmation,
+            spec_version: reply.spec_version,
             has_models: reply.has_models,
             task: task.clone(),
         })
@@ -315,16 +318,27 @@ impl Schedule {
         Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)))
     }
 
+    /// Fails if no true check-in can have given `selection`, which a device would otherwise await forever.
+    pub fn check_selection(&self, selection: &Selection) -> Result<(), ClientError> {
+        let (selected, open) = (selection.round, self.open_round());
+        // This reply may be older than the selection's, so the limit is twice the rounds that one lists.
+        match selected.0.saturating_sub(open.0) < 2 * DESCRIPTOR_LOOKAHEAD {
+            true => Ok(()),
+            false => Err(ClientError::RoundNotAnnounced { selected, open }),
+        }
+    }
+
     /// Returns the time to the upload of an earlier `selection`. It keeps its distance from the opening,
-    /// so a cohort stays spread over a round that has moved. It is zero once the round has closed.
+    /// so a cohort stays spread over a round that has moved. It is zero once the round has closed, and at most 6 hours.
     pub fn compute_upload_delay(&self, selection: &Selection) -> Duration {
         let offset = (selection.upload_offset).saturating_sub(self.get_elapsed(selection.round));
-        match (self.find_round(selection.round), self.rounds.last()) {
+        let delay = match (self.find_round(selection.round), self.rounds.last()) {
             (Some(round), _) => round.opens_in + offset,
             // This node has yet to load the round's announcement.
             (None, Some(last)) if last.round < selection.round => last.deadline_in,
             _ => Duration::ZERO,
-        }
+        };
+        delay.min(MAX_RETURN_DELAY)
     }
 
     /// Returns the next sleep of a device that waits for the upload time of `selection`.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{
-    DeviceId, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError, Update,
+    DeviceId, Hashable, ModelDigest, Receipt, Round, RoundNumber, SELECT_ALL_PPM, SubmissionError,
+    Update,
 };
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
@@ -87,11 +88,16 @@ impl Client {
         options: &SubmitOptions,
     ) -> Result<SubmitReport, ClientError> {
         let client = self.with_device(Arc::clone(&store));
+        // An update for a named round can join no other, so the requests before its choice must not give up either.
+        let finder = match options.round {
+            Some(_) => client.with_outage_timeout(),
+            None => client.clone(),
+        };
         // The history may name an epoch that only the witness has.
-        client.load_witness().await?;
+        finder.load_witness().await?;
         // A rotation that this device has not seen may have added the key of its credential.
         if !(self.get_latest_trust().task).accepts_credential(store.device().credential()) {
-            client.fetch_epochs().await?;
+            finder.fetch_epochs().await?;
         }
         // The mutex only makes the update shareable with the preparing thread.
         let update = Arc::new(Mutex::new(update));
@@ -110,15 +116,10 @@ impl Client {
             Err(error @ (ClientError::Update(_) | ClientError::ForeignSchema)) => {
                 // An outage does not make an update of a later spec invalid. Only a caller that names a round
                 // waits for its end, and any other gets an error about its values without a connection.
-                if options.round.is_none() {
-                    match self.try_refresh_specs().await {
-                        Err(outage) if is_shape_error(&error) => return Err(outage),
-                        _ => {}
-                    }
-                } else if let Err(error) = self.fetch_specs(self.aggregators.clone()).await
-                    && error.code() != Some(ErrorCode::NotFound)
+                if let Err(outage) = finder.try_refresh_specs().await
+                    && (options.round.is_some() || is_shape_error(&error))
                 {
-                    return Err(error);
+                    return Err(outage);
                 }
                 // Another call on this client may also have fetched the specs since the check.
                 check_specs().await
@@ -139,6 +140,7 @@ impl Client {
                                 && repreparation_count < MAX_REPREPARATION_COUNT =>
                         {
                             repreparation_count += 1;
+                            client.aggregators.rotate_urls();
                             history = load_history(&store).await?;
                         }
                         result => break result?,
@@ -205,10 +207,18 @@ impl Client {
                 });
             }
             Some(first) => {
-                let open = self.retry_during_outage(|| self.fetch_open_round()).await?;
-                let requested_round = options.round.unwrap_or(open.round.number());
-                if !first.is_in_round(open.round.descriptor_digest())
-                    || requested_round != first.round
+                // A retired task has no open round, but keeps its receipts.
+                let open = match self.retry_during_outage(|| self.fetch_open_round()).await {
+                    Err(error) if error.code() != Some(ErrorCode::TaskRetired) => {
+                        return Err(error);
+                    }
+                    result => result,
+                };
+                let open_round = open.as_ref().ok().map(|open| &open.round);
+                let is_requested =
+                    options.round.or(open_round.map(Round::number)) == Some(first.round);
+                if !is_requested
+                    || !open_round.is_some_and(|round| first.is_in_round(round.descriptor_digest()))
                 {
                     let is_named = options.round == Some(first.round);
                     let receipt = (self.recover_receipt(first.round, device_id, is_named)).await?;
@@ -216,9 +226,7 @@ impl Client {
                         history.is_receipt_for(&receipt.statement, identity)
                     });
                     return match receipt {
-                        Some(receipt) if is_own && requested_round == first.round => {
-                            Ok(Preparation::Saved(receipt))
-                        }
+                        Some(receipt) if is_own && is_requested => Ok(Preparation::Saved(receipt)),
                         Some(receipt) if !is_own && checked.has_noise && is_named => {
                             Err(ClientError::ConflictingUpdate(Box::new(receipt)))
                         }
@@ -228,7 +236,7 @@ impl Client {
                         {
                             Err(ClientError::RoundPassed {
                                 requested: first.round,
-                                open: open.round.number(),
+                                open: open?.round.number(),
                             })
                         }
                         receipt => Err(ClientError::UpdateReused {
@@ -238,7 +246,7 @@ impl Client {
                     };
                 }
                 first.check_model(model_digest)?;
-                open.with_model(model_digest)
+                open?.with_model(model_digest)
             }
         };
 
@@ -353,7 +361,8 @@ impl Client {
             self.begin_operation().await?,
             build_update_path(round, device_id),
         );
-        let receipt = (self.record_gap(aggregators.fetch(&path, parse).await)).await?;
+        let lookup = aggregators.fetch_confirmed(&path, parse, Option::is_none);
+        let (receipt, _) = self.record_gap(lookup.await).await?;
         if let Some(receipt) = &receipt {
             self.keep_receipt(receipt).await;
         }

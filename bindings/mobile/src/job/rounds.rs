@@ -64,13 +64,8 @@ pub(super) fn list_stages(participant: &Participant) -> Result<Vec<(RoundNumber,
     Ok(stages)
 }
 
-/// Deletes the directory of a task that has ended, apart from the evidence of a wrong result.
+/// Deletes the directory of a task whose rounds have ended, unless it has the evidence of a wrong result.
 pub(super) fn delete_task(participant: &Participant) -> Result<()> {
-    for (round, stage) in list_stages(participant)? {
-        if !matches!(stage, Stage::Failed) {
-            Cleanup::DeleteRound(round).apply(participant)?;
-        }
-    }
     let directory = participant.store.get_directory();
     if participant.store.list_rounds()?.is_empty() {
         std::fs::remove_dir_all(directory)

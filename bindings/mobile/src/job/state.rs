@@ -1,9 +1,10 @@
-//! `DIRECTORY/job-NAME`: the lock of a run, and what a job remembers besides its rounds. Losing it costs only time.
+//! `DIRECTORY/job-NAME`: the lock of a run, and what a job remembers besides its rounds.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use onesum_client::{FileLock, add_jitter, lock_file, read_file, write_file_atomically};
+use onesum_client::{FileLock, add_jitter, lock_file, read_file};
+use onesum_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::FailureCause;
@@ -11,6 +12,8 @@ use crate::error::Result;
 use crate::store::RoundStore;
 
 const STATE_FILE: &str = "state.json";
+/// Precedes the id of each task in which the job may have a round.
+const TASK_FILE_PREFIX: &str = "task-";
 const MAX_STATE_BYTES: usize = 4 << 10;
 
 /// The backoff doubles with each run in a row that fails. Jitter adds up to as much again.
@@ -48,7 +51,7 @@ pub(super) fn draw_stateless_backoff() -> Duration {
 
 /// Excludes every other run of the job until it is dropped.
 pub(super) struct StateFile {
-    path: PathBuf,
+    store: RoundStore,
     state: JobState,
     _lock: FileLock,
 }
@@ -58,11 +61,11 @@ impl StateFile {
         let store = RoundStore::create(root_directory.join(format!("job-{task_name}")))?;
         let lock = lock_file(store.get_directory())?;
         store.delete_temporary_files()?;
-        let path = store.get_directory().join(STATE_FILE);
-        let bytes = read_file(&path, MAX_STATE_BYTES).unwrap_or_default();
+        let bytes =
+            read_file(&store.get_directory().join(STATE_FILE), MAX_STATE_BYTES).unwrap_or_default();
         Ok(Self {
             state: serde_json::from_slice(&bytes).unwrap_or_default(),
-            path,
+            store,
             _lock: lock,
         })
     }
@@ -71,13 +74,38 @@ impl StateFile {
         self.state
     }
 
+    /// Records that the job has entered the task `task_id`, so that it finds its rounds once the name means another.
+    pub(super) fn add_task(&self, task_id: Digest) -> Result<()> {
+        if !self.list_tasks()?.contains(&task_id) {
+            self.store
+                .write_task_file(&format!("{TASK_FILE_PREFIX}{task_id}"), &[])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_tasks(&self) -> Result<Vec<Digest>> {
+        let parse_id = |name: &String| name.strip_prefix(TASK_FILE_PREFIX)?.parse().ok();
+        Ok(self
+            .store
+            .list_names()?
+            .iter()
+            .filter_map(parse_id)
+            .collect())
+    }
+
+    pub(super) fn remove_task(&self, task_id: Digest) -> Result<()> {
+        Ok(self
+            .store
+            .delete_with_prefix(&format!("{TASK_FILE_PREFIX}{task_id}"))?)
+    }
+
     /// A failed write is ignored, so that a full disk does not hide the run's own error.
     pub(super) fn update_state<T>(&mut self, update: impl FnOnce(&mut JobState) -> T) -> T {
         let previous = self.state;
         let result = update(&mut self.state);
         if self.state != previous {
             let bytes = serde_json::to_vec(&self.state).expect("integers always serialize");
-            let _ = write_file_atomically(&self.path, &bytes);
+            let _ = self.store.write_task_file(STATE_FILE, &bytes);
         }
         result
     }

@@ -13,7 +13,7 @@ use crate::support::{ROUND, TENSOR_NAME, build_schema, generate_tensor};
 use crate::tasks::apply_schema;
 use crate::{App, ELEMENT_COUNT, build_problem, get_host};
 
-fn build_saved_event(round: u64, is_repeated: bool) -> JobEvent {
+pub fn build_saved_event(round: u64, is_repeated: bool) -> JobEvent {
     JobEvent::Saved {
         round,
         is_clipped: false,
@@ -22,19 +22,19 @@ fn build_saved_event(round: u64, is_repeated: bool) -> JobEvent {
 }
 
 impl Job {
-    fn create() -> Self {
+    pub fn create() -> Self {
         Self::new(App::create_unenrolled())
     }
 
     /// Returns a job that has the receipt of [`ROUND`].
-    fn create_saved() -> Self {
+    pub fn create_saved() -> Self {
         let mut job = Self::create();
         job.complete_run();
         assert_eq!(job.take_events(), [build_saved_event(ROUND.0, false)]);
         job
     }
 
-    fn take_events(&mut self) -> Vec<JobEvent> {
+    pub fn take_events(&mut self) -> Vec<JobEvent> {
         std::mem::take(&mut self.events)
     }
 
@@ -51,7 +51,7 @@ impl Job {
     }
 
     /// Kills runs ever later, until one has written `ROUND.kind`.
-    fn run_until_file(&mut self, kind: &str) {
+    pub fn run_until_file(&mut self, kind: &str) {
         let path = self.app.build_task_path(&format!("{ROUND}.{kind}"));
         for step_count in 1.. {
             assert_eq!(self.execute_steps(step_count), None);
@@ -432,7 +432,8 @@ fn a_job_leaves_a_lost_task_with_its_pending_upload() {
         job.expect_failure(FailureCause::Unavailable, "");
     }
     job.complete_run();
-    assert_eq!(job.events, [build_saved_event(ROUND.0, true)]);
+    assert!(matches!(job.events[0], JobEvent::Skipped { round: 2, .. }));
+    assert_eq!(job.events[1..], [build_saved_event(ROUND.0, true)]);
 }
 
 #[test]

@@ -194,7 +194,7 @@ impl Job {
             return build_problem(ErrorCode::TaskRetired);
         } else if url.ends_with("/check-in") {
             self.build_schedule()
-        } else if url.ends_with("/reservation") {
+        } else if url.ends_with("/reservation") || url.ends_with("/witness") {
             return build_reply(204, Vec::new());
         } else if url.contains("/models/") {
             self.model.as_bytes().to_vec()
@@ -221,7 +221,7 @@ impl Job {
         build_reply(200, body)
     }
 
-    fn build_schedule(&self) -> Vec<u8> {
+    pub fn build_schedule(&self) -> Vec<u8> {
         let remaining = (self.next_round_in).unwrap_or(ROUND_DURATION - self.elapsed);
         let describe_round =
             |round, opens_in: Duration, deadline_in: Duration, is_selecting| UpcomingRound {
@@ -247,7 +247,7 @@ impl Job {
             .map(|one| (one.round, self.get_model_digest())))
         .collect();
         let reply = CheckInReply {
-            spec_version: 1,
+            spec_version: self.task.trust.task.spec_version(),
             needs_confirmation: false,
             task_digest: self.task.trust.task.digest(),
             has_models: self.has_models,

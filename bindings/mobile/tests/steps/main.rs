@@ -6,6 +6,7 @@ mod check_in;
 mod confirmation;
 mod download;
 mod epochs;
+mod false_replies;
 mod job;
 mod job_service;
 mod model;
@@ -99,6 +100,14 @@ impl App {
         (1..self.config.urls.len()).fold(first_step, |step, _| {
             self.reply(&expect_request(step), build_problem(code))
         })
+    }
+
+    /// Answers `request`, and the request at another URL that confirms the refusal, with `code`.
+    fn refuse_twice(&self, request: &HttpRequest, code: ErrorCode) -> Result<Step, OnesumError> {
+        let second = expect_request(self.reply(request, build_problem(code)));
+        assert_eq!(second.method, "GET");
+        assert_ne!(get_host(&second), get_host(request));
+        self.reply(&second, build_problem(code))
     }
 
     fn fail(&self, request: &HttpRequest) -> Result<Step, OnesumError> {

@@ -147,10 +147,7 @@ fn refused_upload_is_refunded_only_if_the_member_list_lacks_the_device() {
                 &vec![0; round.task().parameters().dimension as usize],
             ),
         };
-        assert_error!(
-            app.reply(&request, build_problem(ErrorCode::RoundFull)),
-            RoundFull
-        );
+        assert_error!(app.refuse_twice(&request, ErrorCode::RoundFull), RoundFull);
         let publication = Publication::new(&app.fixture, submission, ModelDigest::NONE);
         let serve = |request: &HttpRequest| publication.serve_request(request);
         let paths = if is_check_in {

@@ -165,10 +165,11 @@ fn a_retired_task_is_final_and_only_a_recovery_returns_its_name_to_it() {
         (app.open_task()).prepare_integers(&round, bytemuck::cast_slice(&update), None, None)
     };
     let (request, earlier) = (expect_request(prepare(&retired, 1)), app.open_task());
-    assert_error!(
-        earlier.handle_reply(&request.id, build_problem(ErrorCode::TaskRetired)),
-        TaskRetired
-    );
+    let refuse = |request: HttpRequest| {
+        earlier.handle_reply(&request.id, build_problem(ErrorCode::TaskRetired))
+    };
+    let third = expect_request(refuse(expect_request(refuse(request))));
+    assert_error!(refuse(third), TaskRetired);
     assert_eq!(
         earlier.list_uploads().unwrap()[0].status,
         UploadStatus::Refused

@@ -113,10 +113,7 @@ fn final_refusal_is_remembered_and_uses_up_the_update() {
     for (code, build_error) in cases {
         let (app, expected) = (App::create(), build_error("the server's detail".into()));
         let request = expect_request(app.prepare(ROUND, &generate_update(1)));
-        assert_eq!(
-            app.reply(&request, build_problem(code)).unwrap_err(),
-            expected
-        );
+        assert_eq!(app.refuse_twice(&request, code).unwrap_err(), expected);
         assert_eq!(app.list_files(), ["2.upload"]);
         assert_eq!(app.launch().resume_upload(ROUND.0).unwrap_err(), expected);
         assert_status(&app, UploadStatus::Refused);
@@ -299,10 +296,7 @@ fn revocation_is_not_final_while_an_earlier_request_may_arrive() {
     let first = expect_request(app.prepare(ROUND, &generate_update(1)));
     let lookup = expect_request(app.fail(&first));
     let second = expect_request(app.reply(&lookup, build_problem(ErrorCode::NoReceipt)));
-    assert_error!(
-        app.reply(&second, build_problem(ErrorCode::Revoked)),
-        Revoked
-    );
+    assert_error!(app.refuse_twice(&second, ErrorCode::Revoked), Revoked);
     assert_status(&app, UploadStatus::Pending);
 
     let lookup = expect_request(app.launch().resume_upload(ROUND.0));
@@ -400,7 +394,7 @@ fn overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit() {
     }
     assert_error!(step, Unavailable, "36 requests");
     assert_error!(
-        app.reply(&upload, build_problem(ErrorCode::RoundClosed)),
+        app.refuse_twice(&upload, ErrorCode::RoundClosed),
         RoundClosed
     );
 }

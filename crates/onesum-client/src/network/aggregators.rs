@@ -55,6 +55,10 @@ pub struct Aggregators {
     pub(super) is_cache: bool,
     /// That of [`Self::fetch`] and of a download.
     pub(super) retry_timeout: Duration,
+    /// See [`Self::with_outage_timeout`].
+    outlasts_outages: bool,
+    /// See [`Self::with_waiting`].
+    pub(super) is_waiting: bool,
     pub(crate) options: ClientOptions,
 }
 
@@ -90,6 +94,8 @@ impl Aggregators {
             known_progress: None,
             is_cache: false,
             retry_timeout: options.retry_timeout,
+            outlasts_outages: false,
+            is_waiting: false,
             options,
         })
     }
@@ -108,10 +114,28 @@ impl Aggregators {
         }
     }
 
-    /// Returns these aggregators for an operation that fails as soon as each has failed once.
+    /// Returns these aggregators for an operation that fails as soon as each has failed once, unless they are
+    /// [`Self::with_outage_timeout`].
     pub(crate) fn without_retries(&self) -> Self {
         Self {
-            retry_timeout: Duration::ZERO,
+            retry_timeout: self.retry_timeout * u32::from(self.outlasts_outages),
+            ..self.clone()
+        }
+    }
+
+    /// Returns these aggregators for an operation whose every fetch retries for `outage_timeout`.
+    pub(crate) fn with_outage_timeout(&self) -> Self {
+        Self {
+            retry_timeout: self.options.outage_timeout,
+            outlasts_outages: true,
+            ..self.clone()
+        }
+    }
+
+    /// With `is_waiting`, `task_retired` would end a wait for good, so only a majority of the URLs is believed.
+    pub(crate) fn with_waiting(&self, is_waiting: bool) -> Self {
+        Self {
+            is_waiting,
             ..self.clone()
         }
     }
@@ -176,14 +200,36 @@ impl Aggregators {
         parse: impl Fn(&Reply) -> Result<T, RequestError>,
         is_provisional: impl Fn(&T) -> bool,
     ) -> Result<T, ClientError> {
+        let classify = |value: &T| is_provisional(value).then_some(UnconfirmedReply::Provisional);
+        Ok(self.fetch_classified(path, parse, classify).await?.0)
+    }
+
+    /// Like [`Self::fetch`], but asks another URL after a reply that `is_tentative`, since it may be outdated.
+    /// If that URL's reply is tentative too, it comes first, and the earlier one second.
+    pub(crate) async fn fetch_confirmed<T>(
+        &self,
+        path: &str,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+        is_tentative: impl Fn(&T) -> bool,
+    ) -> Result<(T, Option<T>), ClientError> {
+        let parse = |reply: &Reply| parse(reply.status, &reply.body);
+        let classify = |value: &T| is_tentative(value).then_some(UnconfirmedReply::Tentative);
+        self.fetch_classified(path, parse, classify).await
+    }
+
+    async fn fetch_classified<T>(
+        &self,
+        path: &str,
+        parse: impl Fn(&Reply) -> Result<T, RequestError>,
+        classify: impl Fn(&T) -> Option<UnconfirmedReply>,
+    ) -> Result<(T, Option<T>), ClientError> {
         let exchange = |url_index, timeout| self.get(url_index, path, &[], timeout);
-        let retry_timeout = self.retry_timeout;
         (self.retry_for_best(
             Duration::ZERO,
-            retry_timeout,
+            self.retry_timeout,
             exchange,
             parse,
-            is_provisional,
+            classify,
         ))
         .await
     }
@@ -238,20 +284,22 @@ impl Aggregators {
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
         let parse = |reply: &Reply| parse(reply.status, &reply.body);
-        (self.retry_for_best(server_wait, retry_timeout, exchange, parse, |_| false)).await
+        let values = self.retry_for_best(server_wait, retry_timeout, exchange, parse, |_| None);
+        Ok(values.await?.0)
     }
 
+    /// Returns the first value that `classify` does not call unconfirmed, or else the last two, latest first.
     async fn retry_for_best<T, F: Future<Output = Result<Reply, RequestError>>>(
         &self,
         server_wait: Duration,
         retry_timeout: Duration,
         exchange: impl Fn(usize, Duration) -> F,
         parse: impl Fn(&Reply) -> Result<T, RequestError>,
-        is_provisional: impl Fn(&T) -> bool,
-    ) -> Result<T, ClientError> {
+        classify: impl Fn(&T) -> Option<UnconfirmedReply>,
+    ) -> Result<(T, Option<T>), ClientError> {
         let mut failover = Failover::new(self, retry_timeout);
         let mut attempts = HedgedAttempts::new(server_wait);
-        let mut provisional = None;
+        let mut unconfirmed: Option<(T, Option<T>)> = None;
         loop {
             let (url_index, result) = match attempts.wait_for_reply(&mut failover, &exchange).await
             {
@@ -259,21 +307,29 @@ impl Aggregators {
                 Err(error) => {
                     let is_leading = matches!(
                         failover.policy.find_leading_reply(),
-                        Some((_, UnconfirmedReply::Provisional))
+                        Some((
+                            _,
+                            UnconfirmedReply::Provisional | UnconfirmedReply::Tentative
+                        ))
                     );
-                    return provisional.filter(|_| is_leading).ok_or(error);
+                    return unconfirmed.filter(|_| is_leading).ok_or(error);
                 }
             };
             match result {
                 Ok(reply) => {
                     let parse = || parse(&reply);
                     match self.reconcile_reply(&mut failover, url_index, parse).await {
-                        Ok(value) if is_provisional(&value) => {
+                        Ok(value) => {
                             let now = failover.measure_time();
-                            failover.policy.record_provisional_reply(now);
-                            provisional = Some(value);
+                            match classify(&value) {
+                                None => return Ok((value, None)),
+                                Some(UnconfirmedReply::Tentative) => {
+                                    failover.policy.record_tentative_reply()
+                                }
+                                Some(_) => failover.policy.record_provisional_reply(now),
+                            }
+                            unconfirmed = Some((value, unconfirmed.map(|(earlier, _)| earlier)));
                         }
-                        Ok(value) => return Ok(value),
                         Err(error) => failover.record_failure(error, reply.retry_after)?,
                     }
                 }

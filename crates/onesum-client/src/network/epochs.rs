@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::Method;
 use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, WITNESS_PATH};
-use onesum_protocol::catalogue::build_entry_path;
+use onesum_protocol::catalogue::{TaskVersion, build_entry_path};
 use onesum_protocol::{Document, EpochChain, Trust, Witness};
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
@@ -66,10 +66,29 @@ impl LatestTrust {
         }
     }
 
-    /// Applies the reply to a request for the task's own catalogue entry.
-    pub(crate) fn apply_entry_reply(&self, status: u16, body: &[u8]) -> Result<(), RequestError> {
+    /// Applies the reply to a request for the task's own catalogue entry, unless that may be outdated: if it adds
+    /// nothing to the known specs, they stay, and its list is returned.
+    pub(crate) fn apply_entry_reply(
+        &self,
+        status: u16,
+        body: &[u8],
+    ) -> Result<Option<Vec<TaskVersion>>, RequestError> {
         let mut trust = self.trust.lock();
-        *trust = verify_entry_reply(&trust, &trust.task.id().to_string(), status, body)?.into();
+        let offered = verify_entry_reply(&trust, &trust.task.id().to_string(), status, body)?;
+        if trust.task.versions().starts_with(offered.task.versions()) {
+            return Ok(Some(offered.task.versions().into()));
+        }
+        *trust = offered.into();
+        Ok(None)
+    }
+
+    /// Drops the specs after `versions`, as a recovery can.
+    pub(crate) fn truncate_versions(&self, versions: &[TaskVersion]) -> Result<(), ClientError> {
+        let mut trust = self.trust.lock();
+        let known = trust.task.versions();
+        if known.len() > versions.len() && known.starts_with(versions) {
+            *trust = (trust.for_versions(versions).map_err(ClientError::Epoch)?).into();
+        }
         Ok(())
     }
 
@@ -120,8 +139,7 @@ impl Aggregators {
             let urls = self.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
             let reply =
                 (urls.get(url_index, &path, &[], failover.policy.get_reply_timeout())).await?;
-            match (known.trust.apply_entry_reply(reply.status, &reply.body)).and_then(|()| parse())
-            {
+            match (known.trust.apply_entry_reply(reply.status, &reply.body)).and_then(|_| parse()) {
                 Ok(value) => return Ok(value),
                 Err(cause) => error = cause,
             }

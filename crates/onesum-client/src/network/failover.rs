@@ -6,7 +6,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Aggregators;
 use crate::{
-    ClientError, Progress, RequestError, RetryPolicy, RollbackError, UnconfirmedReply, UrlFailure,
+    AbsenceClaim, ClientError, Progress, RequestError, RetryPolicy, RollbackError,
+    UnconfirmedReply, UrlFailure,
 };
 
 pub(super) struct Failover<'a> {
@@ -14,7 +15,7 @@ pub(super) struct Failover<'a> {
     pub(super) policy: RetryPolicy,
     started_at: Instant,
     last_errors: Vec<Option<RequestError>>,
-    /// The latest one. It explains any later failure too: a witness halts a reverted service.
+    /// The latest one. See [`RetryPolicy::shows_rollback`].
     rollback: Option<RollbackError>,
 }
 
@@ -86,12 +87,22 @@ impl<'a> Failover<'a> {
     }
 
     pub(super) fn summarize_failures(&self) -> ClientError {
-        if let Some((url_index, UnconfirmedReply::Absence(_))) = self.policy.find_leading_reply()
+        let is_believed = |reply| match reply {
+            UnconfirmedReply::Absence(AbsenceClaim::Retired) if self.aggregators.is_waiting => {
+                self.policy.has_majority()
+            }
+            UnconfirmedReply::Absence(_) | UnconfirmedReply::Refusal(_) => true,
+            UnconfirmedReply::Provisional | UnconfirmedReply::Tentative => false,
+        };
+        if let Some((url_index, reply)) = self.policy.find_leading_reply()
+            && is_believed(reply)
             && let Some(claim) = &self.last_errors[url_index]
         {
             return claim.clone().into();
         }
-        if let Some(rollback) = &self.rollback {
+        if let Some(rollback) = &self.rollback
+            && self.policy.shows_rollback()
+        {
             return ClientError::Rollback(rollback.clone());
         }
         let errors = self.aggregators.urls().iter().zip(&self.last_errors);
@@ -107,7 +118,7 @@ impl<'a> Failover<'a> {
     /// Keeps the current URL's error for the summary, and tells later operations about a dead URL.
     fn keep_error(&mut self, error: RequestError) {
         let (aggregators, url_index) = (self.aggregators, self.policy.url_index());
-        if !error.is_absence_claim() {
+        if error.to_unconfirmed_reply().is_none() {
             let url = &aggregators.urls()[url_index];
             aggregators.report_progress(Progress::RequestFailed { url, error: &error });
         }

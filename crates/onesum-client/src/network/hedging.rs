@@ -50,6 +50,9 @@ impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
     ) -> Result<(usize, F::Output), ClientError> {
         loop {
             let url_index = match self.starts.last() {
+                _ if failover.policy.has_confirmed_reply() => {
+                    return Err(failover.summarize_failures());
+                }
                 None => failover.wait_for_backoff().await?,
                 Some(&(_, started_at)) => {
                     let is_idle = |index| self.starts.iter().all(|&(busy, _)| busy != index);

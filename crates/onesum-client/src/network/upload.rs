@@ -206,6 +206,13 @@ impl Uploader<'_> {
                     self.failover.delay_url(error, None);
                     NextRequest::Send { offset: 0 }
                 }
+                // The caller prepares the update again, so a confirmation would only cost another body.
+                Err(error)
+                    if error.code() == Some(ErrorCode::StaleRoundKeys)
+                        && matches!(request, NextRequest::Send { .. }) =>
+                {
+                    return Err(error.into());
+                }
                 // The policy that the refusal made this client fetch may list the key.
                 Err(error)
                     if error.code() == Some(ErrorCode::UntrustedReceiptKey)
@@ -301,6 +308,7 @@ impl Uploader<'_> {
         request: NextRequest,
         reply: &Reply,
     ) -> NextRequest {
+        self.failover.policy.record_open_round();
         if offset > self.longest_prefixes[url_index] {
             self.longest_prefixes[url_index] = offset;
             self.failover.policy.record_longer_prefix();
@@ -462,8 +470,9 @@ impl Uploader<'_> {
         }
         // A link that has only just recovered, or is merely slow, gives no quick answer.
         match timeout(PROBE_DELAY, select_ok(probes)).await {
-            Ok(Ok((Probe::Received(_), _))) => Probe::OnlyOthersAnswer,
-            Ok(Ok((probe, _))) => probe,
+            Ok(Ok((Probe::Decided(reply), _))) if reply.status == 200 => Probe::Decided(reply),
+            // A refusal counts only against the URL that gave it.
+            Ok(Ok(_)) => Probe::OnlyOthersAnswer,
             _ => Probe::NoAnswer,
         }
     }

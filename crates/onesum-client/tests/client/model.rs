@@ -116,7 +116,7 @@ async fn the_model_of_a_skipped_round_does_not_matter() {
 async fn a_used_update_is_refused_under_another_model() {
     let scenario = Scenario::new(&[MODEL, OTHER_MODEL]).await;
     let fault = Fault::MisreportAs(ErrorCode::WrongModel);
-    scenario.mock.inject_once("PUT /updates/", fault);
+    scenario.mock.inject_times("/updates/", 2, fault);
     let error = scenario.submit(UPDATE, MODEL).await.unwrap_err();
     assert!(matches!(error, ClientError::Refused(_)), "{error}");
 
@@ -197,5 +197,6 @@ async fn an_assignment_fails_over_and_a_refusal_is_final() {
     mock.inject_always("/99/model", Fault::Reject(ErrorCode::RoundNotOpen, None));
     let result = scenario.assign_model(99, MODEL).await;
     assert!(matches!(result, Err(ClientError::Refused(_))));
-    assert_eq!(mock.count_requests("/model"), 5);
+    // A second aggregator has confirmed the conflict.
+    assert_eq!(mock.count_requests("/model"), 6);
 }

@@ -65,7 +65,7 @@ async fn an_update_that_was_reported_as_failed_never_joins_another_round() {
     let scenario = Scenario::new();
     scenario
         .mock
-        .inject_once("PUT", Fault::MisreportAs(ErrorCode::RoundClosed));
+        .inject_times("/updates/", 2, Fault::MisreportAs(ErrorCode::RoundClosed));
     assert_eq!(
         scenario.submit(UPDATE).await.unwrap_err().code(),
         Some(ErrorCode::RoundClosed)
@@ -144,9 +144,11 @@ async fn a_second_update_in_one_round_is_not_saved_and_stays_usable() {
 async fn the_first_update_s_receipt_does_not_pass_for_the_second() {
     let scenario = Scenario::new();
     scenario.submit(UPDATE).await.unwrap();
-    scenario
-        .mock
-        .inject_once("GET /updates/", Fault::Reject(ErrorCode::NoReceipt, None));
+    scenario.mock.inject_times(
+        "GET /updates/",
+        2,
+        Fault::Reject(ErrorCode::NoReceipt, None),
+    );
     for _ in 0..2 {
         assert!(matches!(
             scenario.submit(OTHER_UPDATE).await,

@@ -22,13 +22,13 @@ use crate::mock::{Deployment, Fault, Mock};
 use crate::privacy::{build_fixture, build_schema, encode_value};
 use crate::witness::{create_device_file, expect_rollback, submit_value};
 
-fn create_task(first: &Mock, created_task_count: u64, name: &str) -> Arc<Mock> {
+pub fn create_task(first: &Mock, created_task_count: u64, name: &str) -> Arc<Mock> {
     let version = (first.fixture).define_task(created_task_count, name, |_| {});
     Mock::with_fixture(first.fixture.for_versions(&[version]))
 }
 
 /// Returns the service after a reshape, with the same rounds and results.
-fn reshape_task(mock: &Mock, first_round: u64, edit: impl FnOnce(&mut TaskSpec)) -> Arc<Mock> {
+pub fn reshape_task(mock: &Mock, first_round: u64, edit: impl FnOnce(&mut TaskSpec)) -> Arc<Mock> {
     let reshaped = Mock::with_fixture(mock.fixture.reshape_task(first_round, edit));
     std::mem::swap(&mut *reshaped.state.lock(), &mut *mock.state.lock());
     reshaped

@@ -457,7 +457,7 @@ async fn a_corrupted_prefix_restarts_the_upload_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_final_refusal_is_not_retried() {
+async fn a_final_refusal_costs_one_lookup_at_another_aggregator() {
     for code in [
         ErrorCode::RoundClosed,
         ErrorCode::RoundFull,
@@ -466,11 +466,33 @@ async fn a_final_refusal_is_not_retried() {
         ErrorCode::WrongModel,
     ] {
         let scenario = Scenario::new();
-        scenario.mock.inject_once("PUT", Fault::Reject(code, None));
+        scenario
+            .mock
+            .inject_always("/updates/", Fault::Reject(code, None));
         let error = scenario.try_upload(NODE_COUNT).await.unwrap_err();
         assert!(matches!(error, ClientError::Refused(problem) if problem.code == code));
+        let count_requests = |pattern| scenario.mock.count_requests(pattern);
+        assert_eq!(["PUT", "/updates/"].map(count_requests), [1, 2]);
+
+        let scenario = Scenario::new();
+        scenario.mock.inject_once("PUT", Fault::Reject(code, None));
+        scenario.try_upload(1).await.unwrap_err();
         assert_eq!(scenario.mock.count_requests(""), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_aggregator_gets_one_request_to_confirm_a_refusal() {
+    let scenario = Scenario::new();
+    scenario
+        .mock
+        .inject_once("PUT", Fault::Reject(ErrorCode::RoundClosed, None));
+    scenario
+        .mock
+        .inject_always("node1", Fault::RefuseConnection);
+    let error = scenario.try_upload(2).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::RoundClosed));
+    assert_eq!(scenario.mock.count_requests("node1"), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,7 @@ use onesum_protocol::{
 use onesum_tensors::{EncodeError, TaskMismatch};
 use url::Url;
 
+use super::tensor_arguments::MissingSchema;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
@@ -51,12 +52,30 @@ impl ClientArguments {
         display: &ProgressDisplay,
         receipt: Option<&Receipt>,
     ) -> anyhow::Result<Client> {
+        self.find_task(display, receipt, None)
+    }
+
+    /// Like [`Self::build_client`], for a submission. See [`select_timeout`].
+    pub fn build_submission_client(
+        &self,
+        display: &ProgressDisplay,
+        round: Option<RoundNumber>,
+    ) -> anyhow::Result<Client> {
+        self.find_task(display, None, round)
+    }
+
+    fn find_task(
+        &self,
+        display: &ProgressDisplay,
+        receipt: Option<&Receipt>,
+        submission_round: Option<RoundNumber>,
+    ) -> anyhow::Result<Client> {
         let (first, name) = (self.connect(display)?, &self.task.name);
         if name == FIRST_TASK_NAME {
             return Ok(first);
         }
         // A connection cannot outlive its runtime, so the lookup has its own client.
-        let finder = self.connect(display)?;
+        let finder = select_timeout(&self.connect(display)?, submission_round);
         let (trust, is_found_by_name) = runtime::block_on_current_thread(async {
             let latest = finder.for_task(name).await?.get_latest_trust();
             let is_found_by_name = latest.task.id().to_string() != *name;
@@ -98,6 +117,15 @@ pub struct TaskArgument {
     pub name: String,
 }
 
+/// Returns the client for the requests that precede a submission to `round`. An update for a named round can join
+/// no other, so they then outlast an outage.
+pub fn select_timeout(client: &Client, round: Option<RoundNumber>) -> Client {
+    match round {
+        Some(_) => client.with_outage_timeout(),
+        None => client.clone(),
+    }
+}
+
 /// Calls `operation` with the spec of `round`, or else of the open round. If it fails and the task turns out
 /// to be reshaped, it is called again.
 pub async fn apply_round_spec<T>(
@@ -114,20 +142,20 @@ pub async fn apply_round_spec<T>(
         }
     };
     let error = match apply_known_spec().await {
-        Err(error) => error,
+        Err(error) if error.chain().any(may_depend_on_spec) => error,
         result => return result,
     };
     match client.try_refresh_specs().await {
         Ok(true) => apply_known_spec().await,
-        Err(outage) if error.chain().any(may_depend_on_spec) => {
-            bail!("{error:#}. The task may have been reshaped, but {outage}")
-        }
-        _ => Err(error),
+        Ok(false) => Err(error),
+        Err(outage) => bail!("{error:#}. The task may have been reshaped, but {outage}"),
     }
 }
 
-fn may_depend_on_spec(error: &(dyn Error + 'static)) -> bool {
+/// Whether another spec may accept the input that has caused `error`.
+pub fn may_depend_on_spec(error: &(dyn Error + 'static)) -> bool {
     error.is::<TaskMismatch>()
+        || error.is::<MissingSchema>()
         || error.is::<EncodeError>()
         || (error.downcast_ref::<FileError>())
             .is_some_and(|error| error.cause.kind() == ErrorKind::InvalidData)
@@ -188,15 +216,7 @@ impl RoundRange {
             return Ok(None);
         }
         match follower.fetch_next_outcome(wait).await {
-            Err(error)
-                if self.to.is_none()
-                    && matches!(
-                        error.code(),
-                        Some(ErrorCode::OutcomePending | ErrorCode::TaskRetired)
-                    ) =>
-            {
-                Ok(None)
-            }
+            Err(error) if self.to.is_none() && error.is_end_of_chain() => Ok(None),
             Ok(outcome) => Ok(Some(Ok(outcome))),
             Err(ClientError::RoundInGap(gap)) => Ok(Some(Err(gap))),
             Err(error) => anyhow::bail!("round {round}: {error}"),

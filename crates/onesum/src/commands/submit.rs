@@ -8,14 +8,17 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, ModelFile, SubmitOptions, hash_model_file, npy,
-    read_file, read_receipt_file, write_file_atomically,
+    Client, ClientError, DeviceFile, DeviceStore, ModelFile, SubmitOptions, SubmitReport,
+    hash_model_file, npy, read_file, read_receipt_file, write_file_atomically,
 };
-use onesum_protocol::api::compute_max_model_size;
+use onesum_protocol::api::{ErrorCode, compute_max_model_size};
 use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber, Task};
 use serde_json::json;
 
-use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, apply_round_spec, parse_round};
+use super::client_arguments::{
+    BYTES_PER_KBIT, ClientArguments, apply_round_spec, may_depend_on_spec, parse_round,
+    select_timeout,
+};
 use super::tensor_arguments::EncodeArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
@@ -75,9 +78,13 @@ enum UpdateFile {
     Integers(Vec<i32>),
 }
 
+/// The result of a submission, and why the zero update has replaced its tensors, if it has.
+type Submission = (Result<SubmitReport, ClientError>, Option<String>);
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
-    let client = arguments.client.build_client(&display)?;
+    let client = (arguments.client).build_submission_client(&display, arguments.round)?;
+    let finder = select_timeout(&client, arguments.round);
     let device =
         Arc::new(DeviceFile::open(&arguments.device)?.with_update_file(&arguments.update)?);
     if let Some(max_zcdp) = arguments.privacy_budget {
@@ -109,7 +116,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let path = &arguments.update;
             Ok(
                 match (arguments.encoding)
-                    .encode_file(&client, path, spec, device_key, model)
+                    .encode_file(&finder, path, spec, device_key, model)
                     .await?
                 {
                     Some(update) => UpdateFile::Tensors(update.into()),
@@ -117,19 +124,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 },
             )
         };
-        runtime::block_on_current_thread(async {
-            let mut invalid_reason = None;
-            let result = match apply_round_spec(&client, arguments.round, read_update).await? {
-                UpdateFile::Tensors(update) => {
-                    invalid_reason = update.invalid_reason.as_ref().map(ToString::to_string);
-                    client.submit_with_report(device, *update, &options).await
-                }
-                UpdateFile::Integers(update) => {
-                    client.submit_with_report(device, update, &options).await
-                }
-            };
-            Ok((result, invalid_reason))
-        })
+        let submit_file = async |file| match file {
+            UpdateFile::Tensors(update) => {
+                let invalid_reason = update.invalid_reason.as_ref().map(ToString::to_string);
+                let submission = client.submit_with_report(device.clone(), *update, &options);
+                (submission.await, invalid_reason)
+            }
+            UpdateFile::Integers(update) => {
+                let submission = client.submit_with_report(device.clone(), update, &options);
+                (submission.await, None)
+            }
+        };
+        runtime::block_on_current_thread(submit_in_any_spec(
+            &finder,
+            arguments.round,
+            read_update,
+            submit_file,
+        ))
     };
     let (mut result, mut invalid_reason) = submit_with_model(model.unwrap_or(ModelDigest::NONE))?;
     // The submission has found a reshape, and has not used the update.
@@ -194,6 +205,54 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Submits the file as the spec of `round`, or else of the open round, reads it. A repeated command may have the
+/// update of an earlier spec, whose receipt only that spec's encoding recovers.
+async fn submit_in_any_spec(
+    client: &Client,
+    round: Option<RoundNumber>,
+    read_update: impl AsyncFn(&Task) -> anyhow::Result<UpdateFile>,
+    submit_file: impl AsyncFn(UpdateFile) -> Submission,
+) -> anyhow::Result<Submission> {
+    let is_retired = |error: &anyhow::Error| {
+        (error.downcast_ref().and_then(ClientError::code)) == Some(ErrorCode::TaskRetired)
+    };
+    let submission = match apply_round_spec(client, round, &read_update).await {
+        Ok(file) => submit_file(file).await,
+        Err(error) if is_retired(&error) || error.chain().any(may_depend_on_spec) => {
+            let (trust, mut file) = (client.get_latest_trust(), None);
+            let specs = trust.task.list_specs();
+            for spec in specs.iter().filter(|_| specs.len() > 1) {
+                file = read_update(spec).await.ok();
+                if file.is_some() {
+                    break;
+                }
+            }
+            match file {
+                None => return Err(error),
+                Some(file) => match submit_file(file).await {
+                    (Err(ClientError::Update(_) | ClientError::ForeignSchema), _) => {
+                        return Err(error);
+                    }
+                    submission => submission,
+                },
+            }
+        }
+        Err(error) => return Err(error),
+    };
+    // The device recognizes the tensors under any schema, so a second encoding is not uploaded.
+    if let Err(ClientError::UpdateReused {
+        round,
+        receipt: None,
+    }) = submission.0
+        && (client.get_latest_trust().task.list_specs().len() > 1 || client.refresh_specs().await)
+        && let Ok(file) = read_update(client.get_latest_trust().task.for_round(round)).await
+        && let repeated @ (Err(ClientError::UpdateReused { .. }), _) = submit_file(file).await
+    {
+        return Ok(repeated);
+    }
+    Ok(submission)
 }
 
 /// Returns the digest that `publish-model` gives the file, which encodes a safetensors file anew.

@@ -1,6 +1,7 @@
 //! The options with which commands read and write named tensors, as safetensors files.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +22,22 @@ const MAX_SCHEMA_FILE_BYTES: usize = 16 << 20;
 
 /// The largest update, with 64-bit elements and a header.
 const MAX_TENSOR_FILE_BYTES: usize = MAX_DIMENSION * size_of::<f64>() + MAX_SCHEMA_FILE_BYTES;
+
+/// The spec has no schema with which to encode the file at this path.
+#[derive(Debug)]
+pub struct MissingSchema(PathBuf);
+
+impl fmt::Display for MissingSchema {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let path = self.0.display();
+        write!(
+            formatter,
+            "{path} has named tensors; add --schema with the task's schema"
+        )
+    }
+}
+
+impl std::error::Error for MissingSchema {}
 
 #[derive(clap::Args)]
 pub struct EncodeArguments {
@@ -53,12 +70,8 @@ impl EncodeArguments {
                 Arc::new(schema)
             }
             None if has_tensors => {
-                let schema = client.fetch_schema(task).await?.with_context(|| {
-                    format!(
-                        "{} has named tensors; add --schema with the task's schema",
-                        path.display()
-                    )
-                })?;
+                let schema = client.fetch_schema(task).await?;
+                let schema = schema.ok_or_else(|| MissingSchema(path.into()))?;
                 schema.check_task(task)?;
                 schema
             }

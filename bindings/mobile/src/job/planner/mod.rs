@@ -1,18 +1,22 @@
 //! Decides a run's next action from the task's files, the latest schedule and the last error.
 //!
-//! The order is: enrol, find the task, end each upload, and then act on a fresh schedule. With a selection,
+//! The order is: enrol, find the task, end the rounds of any that its name meant before, end each upload,
+//! and then act on a fresh schedule. With a selection,
 //! that is to train or to upload. Without one, it is to check each finished round, and then to check in.
 
+mod former_tasks;
 mod participation;
 mod recovery;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use onesum_client::{ReplyTime, Selection};
-use onesum_protocol::{FIRST_TASK_NAME, RoundNumber};
+use onesum_protocol::{Digest, FIRST_TASK_NAME, RoundNumber};
 
-use super::rounds::{Cleanup, Stage, delete_task, list_stages, write_selection};
+use self::former_tasks::FormerTask;
+use super::rounds::{Cleanup, Stage, list_stages, write_selection};
 use super::state::StateFile;
 use super::{FailureCause, JobConfig, JobEvent, Training};
 use crate::check_in::Progress;
@@ -76,6 +80,8 @@ enum TaskStatus {
     Open,
     /// The task is retired or deleted, as this error has said.
     Ended(OnesumError),
+    /// The participant is in a task that the name meant before, until its rounds have ended.
+    Former(FormerTask),
 }
 
 pub(super) struct Planner {
@@ -85,7 +91,10 @@ pub(super) struct Planner {
     state: StateFile,
     task_status: TaskStatus,
     /// The task that the name meant before the search in progress.
-    earlier_task: Option<Participant>,
+    earlier_task: Option<Digest>,
+    /// The former tasks whose rounds wait for the next run.
+    deferred_tasks: BTreeSet<Digest>,
+    has_refetched_specs: bool,
     activity: Activity,
     /// Follows the event that the app is handling.
     cleanup: Option<Cleanup>,
@@ -128,6 +137,8 @@ impl Planner {
             state,
             task_status: TaskStatus::Unknown,
             earlier_task: None,
+            deferred_tasks: BTreeSet::new(),
+            has_refetched_specs: false,
             activity: Activity::Planning,
             cleanup: None,
             has_tried_enrolment: false,
@@ -167,6 +178,7 @@ impl Planner {
                 return self.search_task();
             }
         }
+        self.enter_former_task()?;
         let stages = list_stages(&self.participant)?;
         for &(round, stage) in &stages {
             match (stage, &self.task_status) {
@@ -186,7 +198,14 @@ impl Planner {
                 (Stage::Selected(_), TaskStatus::Ended(error)) => {
                     return self.skip_round(round, error.to_string());
                 }
-                (Stage::Unchecked, TaskStatus::Ended(_)) => return self.start_check(round),
+                (Stage::Selected(_), TaskStatus::Former(_)) => {
+                    let name = &self.config.task_name;
+                    return self
+                        .skip_round(round, format!("another task now has the name `{name}`"));
+                }
+                (Stage::Unchecked, TaskStatus::Ended(_) | TaskStatus::Former(_)) => {
+                    return self.start_check(round);
+                }
                 (Stage::Selected(selection), _) => {
                     self.set_activity(Activity::Participation(selection));
                     return self.request_schedule(Duration::ZERO);
@@ -194,8 +213,10 @@ impl Planner {
                 (Stage::Unchecked | Stage::Failed, _) => {}
             }
         }
-        if matches!(self.task_status, TaskStatus::Ended(_)) {
-            return self.search_task();
+        match self.task_status {
+            TaskStatus::Ended(_) => return self.search_task(),
+            TaskStatus::Former(_) => return self.delete_former_task(),
+            TaskStatus::Unknown | TaskStatus::Open => {}
         }
         self.set_activity(Activity::CheckIn(None));
         self.request_schedule(Duration::ZERO)
@@ -216,6 +237,9 @@ impl Planner {
         request_id: &str,
         reply: Result<HttpReply, String>,
     ) -> Result<Action> {
+        if let Ok(reply) = &reply {
+            self.record_former_task_reply(request_id, reply)?;
+        }
         let reply = match self.participant.advance_transfer(request_id, reply)? {
             Progress::Step(step) => return self.follow_step(step),
             Progress::Schedule(reply) => reply,
@@ -232,14 +256,10 @@ impl Planner {
             (Step::Send { request }, _) => self.send_request(request),
             (Step::TaskFound { name }, _) => {
                 let task = self.participant.open_task(name)?;
-                match (self.earlier_task.take(), &self.task_status) {
-                    (Some(earlier), _)
-                        if get_task_id(&earlier.trust) != get_task_id(&task.trust) =>
-                    {
-                        delete_task(&earlier)?
-                    }
-                    (_, TaskStatus::Ended(error)) => return Err(error.clone()),
-                    _ => {}
+                if let TaskStatus::Ended(error) = &self.task_status
+                    && self.earlier_task == Some(get_task_id(&task.trust))
+                {
+                    return Err(error.clone());
                 }
                 self.enter_task(task)?;
                 self.plan_action()
@@ -285,13 +305,18 @@ impl Planner {
     fn search_task(&mut self) -> Result<Action> {
         if !matches!(self.task_status, TaskStatus::Unknown) {
             let first = Arc::unwrap_or_clone(self.participant.open_task(FIRST_TASK_NAME.into())?);
-            self.earlier_task = Some(std::mem::replace(&mut self.participant, first));
+            self.earlier_task = Some(get_task_id(&self.participant.trust));
+            self.participant = first;
         }
         self.follow_step(self.participant.find_task(self.config.task_name.clone())?)
     }
 
     fn enter_task(&mut self, task: Arc<Participant>) -> Result<()> {
         (self.participant, self.task_status) = (Arc::unwrap_or_clone(task), TaskStatus::Open);
+        // No other task can take the first one's name.
+        if self.config.task_name != FIRST_TASK_NAME {
+            self.state.add_task(get_task_id(&self.participant.trust))?;
+        }
         if let Some(max_zcdp) = self.config.max_zcdp {
             self.participant.set_privacy_budget(max_zcdp, None)?;
         }
@@ -302,6 +327,7 @@ impl Planner {
     fn set_activity(&mut self, activity: Activity) {
         self.activity = activity;
         self.participant.limits.max_failure_count = match activity {
+            _ if matches!(self.task_status, TaskStatus::Former(_)) => MAX_OTHER_FAILURE_COUNT,
             Activity::Participation(_) | Activity::Upload(_) => MAX_ROUND_FAILURE_COUNT,
             _ => MAX_OTHER_FAILURE_COUNT,
         };
@@ -318,17 +344,20 @@ impl Planner {
     fn start_transfer(&mut self, operation: Operation, delay: Duration) -> Result<Action> {
         let mut cursor = self.participant.create_cursor(operation);
         cursor.delay = delay;
+        // Retries at a cache could outlast the upload time.
+        if let (Activity::Participation(_), Operation::CheckIn { .. }) = (self.activity, operation)
+        {
+            cursor.stop_cache_retries();
+        }
         self.follow_step(self.participant.resume_transfer(cursor)?)
     }
 
-    /// The next transfer starts at this request's aggregator, so a silent one costs a run only one timeout.
+    /// The next transfer starts at this request's aggregator, so a silent one costs a run only one timeout, as does a cache.
     /// A run without an unfinished upload starts at a random one, which spreads the fleet again.
     fn send_request(&mut self, request: HttpRequest) -> Result<Action> {
-        let url_index = Some(
-            self.participant
-                .parse_request_id(&request.id)?
-                .get_url_index(),
-        );
+        let cursor = self.participant.parse_request_id(&request.id)?;
+        let url_index = Some(cursor.get_url_index());
+        self.participant.have_caches_failed |= cursor.have_caches_failed();
         self.participant.first_url_index = url_index;
         let is_in_round = matches!(
             self.activity,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onesum_client::{CheckIn, Schedule, Selection, draw_outage_pause};
 use onesum_protocol::{ModelDigest, RoundNumber};
 
-use super::{Action, Activity, Planner};
+use super::{Action, Activity, FAILED_RUNS_BEFORE_TASK_SEARCH, Planner};
 use crate::check_in::ScheduleReply;
 use crate::error::Result;
 use crate::job::rounds::{CHANGE_KIND, REPEATED_KIND, Stage, list_stages, write_marker};
@@ -15,7 +15,15 @@ use crate::{ModelFile, OnesumError, OpenRound, Training};
 
 impl Planner {
     /// Checks a finished round, or else checks in.
-    pub(super) fn start_round(&mut self, reply: ScheduleReply) -> Result<Action> {
+    pub(super) fn start_round(&mut self, mut reply: ScheduleReply) -> Result<Action> {
+        // A false spec can fail every run before a certificate contradicts it.
+        if self.state.get_state().failure_count >= FAILED_RUNS_BEFORE_TASK_SEARCH
+            && !self.participant.load_specs()?.task.versions().is_empty()
+            && !std::mem::replace(&mut self.has_refetched_specs, true)
+            && let Some(step) = self.participant.plan_specs_request(&mut reply.cursor, true)
+        {
+            return self.follow_step(step);
+        }
         let schedule = &reply.schedule;
         for (round, stage) in list_stages(&self.participant)? {
             if !matches!(stage, Stage::Unchecked) || self.are_checks_deferred {
@@ -50,6 +58,7 @@ impl Planner {
         if schedule.open_round() > selection.round {
             return Err(report_closed_round(selection.round));
         }
+        schedule.check_selection(&selection)?;
         if !(self.participant.store).contains(selection.round, CHANGE_KIND) {
             return self.download_model(selection);
         }

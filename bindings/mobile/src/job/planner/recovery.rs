@@ -21,6 +21,7 @@ impl Planner {
         let cause = FailureCause::from(&error);
         // An error of the recovery itself ends the run.
         let activity = std::mem::replace(&mut self.activity, Activity::Planning);
+        let is_former_task = matches!(self.task_status, TaskStatus::Former(_));
         match (activity, &error) {
             (Activity::Planning, _) => {}
             // The earlier credential may still be valid.
@@ -52,6 +53,8 @@ impl Planner {
             // The upload is deleted, and the stored change is prepared again.
             (Activity::Upload(_), OnesumError::StaleRoundKeys(_)) if !self.has_prepared_again => {
                 self.has_prepared_again = true;
+                let url_index = &mut self.participant.first_url_index;
+                *url_index = url_index.map(|index| index.wrapping_add(1));
                 return self.plan_action();
             }
             (Activity::Upload(round), _) => {
@@ -60,6 +63,9 @@ impl Planner {
                     || upload.is_none_or(|upload| upload.status != UploadStatus::Pending)
                 {
                     return self.skip_round(round, error.to_string());
+                }
+                if is_former_task {
+                    return self.defer_former_round(round, &error);
                 }
             }
             (
@@ -74,12 +80,13 @@ impl Planner {
                 };
                 return Ok(self.report_event(event, Cleanup::KeepAsEvidence(round)));
             }
-            (
-                Activity::Check(round),
-                OnesumError::ResultExpired(_)
-                | OnesumError::UnknownTask(_)
-                | OnesumError::TaskRetired(_),
-            ) => return self.skip_round(round, format!("the result is unchecked: {error}")),
+            // The receipt proves that the round exists, so `TaskRetired` and `UnknownTask` are no such reason.
+            (Activity::Check(round), OnesumError::ResultExpired(_)) => {
+                return self.skip_round(round, format!("the result is unchecked: {error}"));
+            }
+            (Activity::Check(round), _) if is_former_task => {
+                return self.defer_former_round(round, &error);
+            }
             (Activity::Check(_), _) if matches!(self.task_status, TaskStatus::Open) => {
                 self.are_checks_deferred = true;
                 return Ok(Action::Report((&error).into()));
