@@ -85,9 +85,16 @@ def _derive_created_task(first_task: Task, definition: Definition) -> Task:
         task, replace(creation, kind=LinkKind.GENESIS, boundaries=boundaries), task_id
     )
     for link in later_links:
-        if task_id not in link.boundaries:
+        if task_id in link.boundaries:
+            task = append_link(task, link, task_id)
+        elif link.kind is LinkKind.RECOVERY and task_id not in link.deleted_tasks:
+            # The recovery has dropped the task, so its rounds end in a gap.
+            last = task.links[-1].boundaries[task_id]
+            boundary = Boundary(link.rounds[0], last.first_round, last.last_outcome_digest)
+            dropped = append_link(task, replace(link, boundaries={task_id: boundary}), task_id)
+            return replace(dropped, links=task.links)
+        else:
             return replace(task, end_round=link.deleted_tasks.get(task_id))
-        task = append_link(task, link, task_id)
     return task
 
 

@@ -16,6 +16,7 @@ use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterMap, CommitStatus, LedgerId, Transaction};
 
 use crate::error::{AdminError, Result};
+use crate::marked_settings::restore_marked_settings;
 use crate::verified_ledger::{MAX_ATTEMPT_COUNT, fetch_marks};
 use crate::{Admin, VerifiedLedger};
 
@@ -64,7 +65,7 @@ impl Admin {
             if lost_count > 0 && !options.accepts_lost_revocations {
                 return Err(AdminError::RevocationsLost(lost_count));
             }
-            let map = self.plan_map(&register, &head, &options).await?;
+            let map = self.plan_map(&marks, &register, &head, &options).await?;
             if !std::mem::replace(&mut is_other_ledger_idle, true) {
                 marks.require_idle_other_ledger(&head).await?;
                 continue;
@@ -125,6 +126,7 @@ impl Admin {
     /// Returns the task's map, with this ledger and a version above every known one.
     async fn plan_map(
         &self,
+        marks: &LedgerMarks,
         register: &Register,
         head: &Head,
         options: &ActivationOptions,
@@ -133,21 +135,29 @@ impl Admin {
         self.get_stores().apply_map(own)?;
         let mut map = own.clone();
         if let Some(lost) = register.find_lost_map(own) {
-            match self.find_marked_map(register, own, &[]).await {
-                Some(found) => map = found,
-                None if options.accepts_lost_map => {}
+            if let Some(found) = self.find_marked_map(register, own, &[]).await {
+                map = found;
+            } else {
+                let has_settings =
+                    restore_marked_settings(marks, &register.summaries, &mut map).await?;
                 // A format or a recovery has given this ledger a cluster of its own, and every store has joined.
-                None if own.ledger_id == ledger_id
-                    && lost.get_cluster_id().is_some_and(|id| id != own.cluster_id)
-                    && self.get_stores().check_labels().await.is_empty() => {}
-                None => return Err(AdminError::MapLost(lost.get_version())),
+                let is_replaced = has_settings
+                    && own.ledger_id == ledger_id
+                    && lost.get_cluster_id().is_some_and(|id| id != own.cluster_id);
+                if !(options.accepts_lost_map
+                    || is_replaced && self.get_stores().check_labels().await.is_empty())
+                {
+                    return Err(AdminError::MapLost(lost.get_version()));
+                }
             }
         }
         let versions = register
             .summaries
             .iter()
             .map(|marked| marked.map.get_version());
-        map.version = versions.fold(own.version, u64::max).saturating_add(1);
+        map.version = versions
+            .fold(own.version.max(map.version), u64::max)
+            .saturating_add(1);
         Ok(self.bind_map(&map, &ledger_id))
     }
 

@@ -1,10 +1,11 @@
 //! `onesum configure`: changes the settings in the cluster map.
 
 use onesum_protocol::RoundPlan;
-use onesum_storage::{ClusterMap, StoreId, TaskSettings};
+use onesum_storage::{ClusterMap, StoreId};
 
 use crate::VerifiedLedger;
 use crate::error::{AdminError, Result};
+use crate::marked_settings::convert_settings;
 
 /// The arguments of [`VerifiedLedger::configure`]. The default changes nothing.
 #[derive(Clone, Debug, Default)]
@@ -58,14 +59,8 @@ impl VerifiedLedger<'_> {
         let apply_settings = |map: &mut ClusterMap| {
             let task = match &self.admin.record {
                 None => &mut map.task,
-                Some(record) => {
-                    (map.created_tasks.entry(record.compute_id().0.0)).or_insert(TaskSettings {
-                        round_seconds: record.round_settings.round_seconds,
-                        retained_rounds: record.round_settings.retained_rounds,
-                        target_member_count: record.round_settings.target_member_count,
-                        max_round_seconds: record.round_settings.max_round_seconds,
-                    })
-                }
+                Some(record) => (map.created_tasks.entry(record.compute_id().0.0))
+                    .or_insert(convert_settings(record.round_settings)),
             };
             task.round_seconds = change.round_seconds.unwrap_or(task.round_seconds);
             task.retained_rounds = change.retained_rounds.unwrap_or(task.retained_rounds);

@@ -52,7 +52,7 @@ pub enum AdminError {
         replica_count: u8,
     },
     #[error(
-        "no replica has a ledger mark, and {id} may hold the only copy of a later cluster map, but does not answer ({reason}); start it, or declare it lost with --without-store {id}"
+        "no replica has a ledger mark, and {id} may hold the only copy of a later cluster map or of the replicas' state, but does not answer ({reason}); start it, or declare it lost with --without-store {id}"
     )]
     StoreUnasked { id: StoreId, reason: String },
     #[error("cannot use the storage plan {path}: {reason}")]

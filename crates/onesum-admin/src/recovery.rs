@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_protocol::{Digest, Hashable};
-use onesum_quorum::LinkRequest;
+use onesum_quorum::{LinkRequest, VerifiedState};
+use onesum_state::catalogue::TaskHistory;
 use onesum_state::ledger::{begins_epoch, compute_epoch_digest};
-use onesum_state::recovery::LedgerSummary;
+use onesum_state::recovery::{LedgerSummary, store_log_state};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
 use tokio::time::sleep;
@@ -86,6 +87,11 @@ impl Admin {
         }
     }
 
+    /// Gives the ledger the tasks' records in `history`, which the owners have kept.
+    pub async fn restore_task_records(&self, history: &TaskHistory) -> Result<()> {
+        Ok(history.restore_records(self.get_ledger()).await?)
+    }
+
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
     /// new cluster id and this ledger, so each store fails every request until it is adopted. Running
     /// aggregators restart the task. Every round without an outcome is dropped once the replicas have signed.
@@ -150,7 +156,12 @@ impl Admin {
             let Some(records) = inspection.find_later_epoch(&head.links) else {
                 return Ok(());
             };
-            let start = head.build_epoch_start(&records.trust.task, None);
+            let certified = records.state.as_ref().map(VerifiedState::certified);
+            // Each created task begins the epoch with this state.
+            if let Some(certified) = certified {
+                store_log_state(self.get_ledger(), certified).await?;
+            }
+            let start = head.build_epoch_start(&records.trust.task, None, certified);
             let _read_back = self.get_ledger().commit(start).await?;
         }
         Err(StateError::LedgerContended.into())

@@ -9,7 +9,7 @@ use onesum_protocol::{
 use onesum_quorum::{BaseExtension, CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::ledger::Head;
-use onesum_state::recovery::{read_archived_states, read_log_state};
+use onesum_state::recovery::read_log_state;
 
 use crate::error::{AdminError, Result};
 use crate::inspection::select_latest;
@@ -23,6 +23,8 @@ pub struct OwnerRecords {
     pub request: Option<LinkRequest>,
     /// The latest chain that one of their commands has seen, with its policy.
     pub chain: EpochChain,
+    /// The states after their last change of a task, and those of [`Admin::read_stored_states`].
+    pub states: Vec<CertifiedState>,
 }
 
 impl Admin {
@@ -41,15 +43,12 @@ impl Admin {
         let requests = Vec::from_iter(head.links.pending.iter().chain(&records.request));
         let recorded = read_log_state(self.get_ledger()).await?;
         let (anchor, held_chain) = (head.trust.to_anchor()?, head.trust.task.to_chain());
-        self.get_stores().apply_map(&head.map.value)?;
-        // The stores may be stopped or lost. `onesum restore` has then given the ledger their state, if they had one.
-        let archived = read_archived_states(self.get_blobs(), &anchor).await;
         let known_states: Vec<_> = (requests
             .iter()
             .filter_map(|request| find_base_state(request)))
         .chain(recorded.as_ref().map(|record| &record.value))
+        .chain(&records.states)
         .filter_map(|certified| VerifiedState::verify(&anchor, certified).ok())
-        .chain(archived.unwrap_or_default())
         .collect();
         // A fork must lose no known outcome and no roster change. A replica accepts no earlier state than its own.
         let replica_outcomes =

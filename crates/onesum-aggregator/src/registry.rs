@@ -18,7 +18,7 @@ use onesum_protocol::TaskId;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::CATALOGUE_PATH;
 use onesum_state::StateError;
-use onesum_state::catalogue::TaskRecord;
+use onesum_state::catalogue::{TaskRecord, list_deleted_tasks};
 use onesum_state::retry::RETRY_INTERVAL;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -177,7 +177,7 @@ impl TaskRegistry {
             requests.refresh_records().await?;
             self.apply_latest_records();
         }
-        let task_id = find_id().ok_or_else(crate::http::reject_route)?;
+        let task_id = find_id().ok_or_else(|| self.reject_unrecorded_task(url_key, rest))?;
         if rest.starts_with(&CATALOGUE_PATH[1..]) {
             return Ok(get_first());
         }
@@ -193,6 +193,28 @@ impl TaskRegistry {
             .await;
         }
         Ok(running)
+    }
+
+    /// Answers the request for `path` under a `url_key` that no record has. The log may have deleted that task
+    /// before the ledger and the stores lost its record, and its rounds then had outcomes.
+    fn reject_unrecorded_task(&self, url_key: &str, path: &str) -> RequestError {
+        let first = self.0.first.get_context();
+        let deleted = first.quorum.get_state().and_then(|state| {
+            let records = self.0.node.task_records.borrow().clone()?;
+            list_deleted_tasks(state.certified()).find(|(task_id, _)| {
+                !records.records.contains_key(task_id)
+                    && first.url_key.for_task(*task_id).matches_segment(url_key)
+            })
+        });
+        let round =
+            (path.strip_prefix("rounds/")).and_then(|rest| rest.split('/').next()?.parse().ok());
+        match (deleted, round) {
+            (None, _) => crate::http::reject_route(),
+            (Some((_, end_round)), Some(round)) if round < end_round => {
+                AggregatorError::OutcomeLost(round).into()
+            }
+            (Some(_), _) => RequestError::new(ErrorCode::TaskRetired, "the task has ended"),
+        }
     }
 
     fn apply_latest_records(&self) {

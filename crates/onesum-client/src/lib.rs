@@ -115,6 +115,8 @@ mod settlement;
 #[cfg(feature = "network")]
 mod submit;
 #[cfg(feature = "network")]
+mod task_history;
+#[cfg(feature = "network")]
 mod trainer;
 
 #[cfg(feature = "network")]

@@ -58,6 +58,8 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 pub const RECOVERY_FILE: &str = "recovery.bin";
 /// In the authority's directory: the chain after the last change of the roster or the policy.
 pub const CHAIN_FILE: &str = "chain.bin";
+/// In the authority's directory: the replicas' state and the tasks' records after the last change of a task.
+pub const TASK_HISTORY_DIRECTORY: &str = "task-history";
 /// In the authority's directory: the last request for a roster change, with the chain before it.
 pub const ROSTER_CHANGE_FILE: &str = "roster-change.bin";
 /// In a separate host's update: every node's address after `onesum move-host`.

@@ -29,6 +29,7 @@ use crate::ledger_connection::LedgerConnection;
 use crate::owners::{read_request, store_request};
 use crate::readiness::Prober;
 use crate::storage_plan::build_store_address;
+use crate::task_history::read_task_histories;
 use crate::{ClusterError, Deployment, Role, layout};
 
 const HALT_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -96,7 +97,20 @@ impl Deployment {
         let lost_ids = &options.lost_store_ids;
         let search = admin.find_later_map(&inspection, absent_indexes, lost_ids, &open_local);
         let later_map = search.await?;
+        let search = admin.read_stored_states(
+            &inspection,
+            absent_indexes,
+            lost_ids,
+            &open_local,
+            later_map.as_ref(),
+        );
+        let (mut states, histories) = (
+            search.await?,
+            read_task_histories(&self.authority_directory)?,
+        );
+        states.extend(histories.iter().map(|history| history.certified.clone()));
         let mut records = OwnerRecords {
+            states,
             request: path.exists().then(|| read_request(&path)).transpose()?,
             chain: read_chain(&self.authority_directory)?,
         };
@@ -114,6 +128,9 @@ impl Deployment {
         // Stored first, so that no later recovery has this one's recovery_count.
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;
+        for history in &histories {
+            admin.restore_task_records(history).await?;
+        }
         let excluded_stores =
             (self.begin_recovery(&admin, access, &request, later_map.as_ref())).await?;
         let trust = (self

@@ -9,6 +9,9 @@ use crate::{RoundNumber, RoundSettings, Signed, TaskDefinition, TaskId, TaskRequ
 /// `GET` returns the [`Catalogue`]. `POST` takes a [`TaskChange`], and returns a [`TaskEntry`].
 pub const CATALOGUE_PATH: &str = "/catalogue";
 
+/// `GET` returns the replicas' latest state and the tasks' records, which the owners keep for a recovery.
+pub const TASK_HISTORY_PATH: &str = "/task-history";
+
 /// `GET` returns the [`TaskEntry`] with that id, or else the latest with that name.
 pub fn build_entry_path(name_or_id: &str) -> String {
     format!("{CATALOGUE_PATH}/{name_or_id}")

@@ -171,7 +171,8 @@ impl Task {
             let link = &links[link_index].link;
             let boundary = match Some(link_index) <= creation_index {
                 true => Some(Boundary::for_new_task(id, link.proposal.recovery_count)),
-                false => link.find_boundary(id).copied(),
+                false => (link.find_boundary(id).copied())
+                    .or_else(|| find_dropped_boundary(id, &links[creation_index?..=link_index])),
             };
             let mut data = match boundary.filter(|boundary| !boundary.gap().is_empty()) {
                 Some(boundary) => task.begin_epoch(Epoch::from_boundary(link, &boundary)),
@@ -483,6 +484,25 @@ impl Task {
     fn iterate_backwards(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |task| task.0.predecessor.as_ref())
     }
+}
+
+/// Returns the boundary of `task_id` at the recovery that ends `links`, if that has dropped the task: it neither
+/// continues it, nor has any link deleted it. The task was created under the first of `links`.
+///
+/// The recovery's state precedes the creation, so every round without a certificate is in a gap. No link covers
+/// a later round.
+fn find_dropped_boundary(task_id: TaskId, links: &[SignedLink]) -> Option<Boundary> {
+    let [creation, later @ .., SignedLink { link: recovery, .. }] = links else {
+        return None;
+    };
+    let created = Boundary::for_new_task(task_id, creation.link.proposal.recovery_count);
+    let last = (later.iter()).try_fold(&created, |_, signed| signed.link.find_boundary(task_id))?;
+    let is_deleted = (recovery.deleted_tasks.iter()).any(|&(deleted_id, _)| deleted_id == task_id);
+    (!is_deleted).then(|| Boundary {
+        gap_start: last.first_round,
+        last_outcome_digest: last.last_outcome_digest,
+        ..Boundary::for_new_task(task_id, recovery.proposal.recovery_count)
+    })
 }
 
 /// A task as the trust file writes it. Its optional keys show its version.

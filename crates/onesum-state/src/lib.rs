@@ -6,6 +6,7 @@ pub mod blobs;
 pub mod catalogue;
 pub mod certificates;
 pub mod error;
+mod format;
 #[cfg(test)]
 mod import_tests;
 pub mod ledger;
@@ -15,6 +16,7 @@ mod policy_inbox;
 pub mod recovery;
 mod replica_addresses;
 pub mod retry;
+mod task_record;
 
 pub use access::{ClusterAccess, Dependencies, UnreachableLedger, WallClock, read_key_file};
 pub use error::{LedgerMismatch, StateError, StepError};

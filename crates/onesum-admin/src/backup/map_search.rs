@@ -16,6 +16,7 @@ use onesum_storage::{
 use crate::activation::Register;
 use crate::error::{AdminError, Result};
 use crate::recovery::derive_cluster_id;
+use crate::stored_states::LocalOpener;
 use crate::stores::run_volume_call;
 use crate::{Admin, ReplicaInspection};
 
@@ -28,8 +29,6 @@ struct Survey {
     unlabelled: Vec<StoreAddress>,
     maps: Vec<ClusterMap>,
 }
-
-type LocalOpener<'a> = &'a (dyn Fn(&StoreAddress) -> Option<Arc<dyn Volume>> + Sync);
 
 impl Admin {
     /// Gives an empty ledger the latest map whose stores exist. The replicas may later name another.
@@ -110,15 +109,18 @@ impl Admin {
             let later = own_saved_map
                 .filter(|saved| saved.version > own.version)
                 .cloned();
-            // The plan of that format lacks any later `onesum configure`.
+            // The plan of that format lacks any later `onesum configure`. The map takes the version of the
+            // backup whose settings it has, so that a later backup replaces them until the ledger is in service.
+            let is_in_service =
+                !register.summaries.is_empty() && register.find_lost_map(own).is_none();
             let configured = saved_map
                 .filter(|saved| {
-                    own.version == 1
-                        && own_saved_map.is_none()
-                        && (saved.task != own.task || !saved.created_tasks.is_empty())
+                    own_saved_map.is_none()
+                        && (own.version == 1 || saved.version > own.version && !is_in_service)
+                        && (saved.task != own.task || saved.created_tasks != own.created_tasks)
                 })
                 .map(|saved| ClusterMap {
-                    version: 2,
+                    version: saved.version.max(2),
                     task: saved.task,
                     created_tasks: saved.created_tasks.clone(),
                     ..own.clone()

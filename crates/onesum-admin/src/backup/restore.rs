@@ -91,7 +91,9 @@ impl Admin {
             }
             let report = match &mut backup {
                 Some((directory, manifest)) => {
-                    let mut report = self.restore_blobs(&marks, directory, manifest).await?;
+                    let mut report = self
+                        .restore_blobs(&marks, &register, directory, manifest)
+                        .await?;
                     report.tasks = self.restore_created_tasks(directory).await?;
                     Some(report)
                 }
@@ -125,6 +127,7 @@ impl Admin {
     async fn restore_blobs(
         &self,
         marks: &LedgerMarks,
+        register: &Register,
         directory: &BackupDirectory,
         manifest: &mut BackupManifest,
     ) -> Result<BackupReport> {
@@ -143,7 +146,12 @@ impl Admin {
         history.record_witness(&witness).await?;
         history.record_stored_certificate().await?;
 
-        manifest.apply_ledger_retention(task, &marks.read_head().await?);
+        let mut head = marks.read_head().await?;
+        // The activation may return a higher `retained_rounds`.
+        if register.find_lost_map(&head.map.value).is_some() {
+            head.retention = head.get_recorded_retention();
+        }
+        manifest.apply_ledger_retention(task, &head);
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
         let contents = copy_blobs(&directory.blobs, self.get_blobs(), names, async |_| {
@@ -197,13 +205,26 @@ impl Admin {
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
         let contents = copy_blobs(&directory.blobs, &blobs, names, async |_| Ok(false)).await?;
+        let (mut record, first_retained_round) =
+            (record.clone(), manifest.retention.first_retained_round);
+        // A backup of all outcomes has the final boundary, which this ledger's settings may not give.
+        if (record.last_outcome.iter()).any(|last| last.statement.round() < manifest.pending_round)
+        {
+            (record.first_retained_round)
+                .get_or_insert(first_retained_round.unwrap_or(RoundNumber::FIRST));
+        }
         // Without a link, the task cannot have a head yet.
-        if let Some(boundary) = manifest.retention.first_retained_round
+        if (first_retained_round.is_some() || record.has_ended)
             && head.links.has_epoch_link()
             && record.derive_trust(&head.trust).is_ok()
         {
-            let admin = self.connect_task(record).await?;
-            raise_retention(admin.get_ledger(), &admin.open_trust(), Some(boundary)).await?;
+            let admin = self.connect_task(&record).await?;
+            raise_retention(
+                admin.get_ledger(),
+                &admin.open_trust(),
+                first_retained_round,
+            )
+            .await?;
         }
         Ok(contents.build_report(&task, &manifest))
     }
@@ -263,7 +284,8 @@ async fn raise_retention(
     boundary: Option<RoundNumber>,
 ) -> Result<()> {
     let plan_raise = |head: Arc<Head>| async move {
-        let lost = boundary.filter(|&round| Some(round) > head.retention.first_retained_round);
+        let lost = boundary
+            .filter(|&round| Some(round) > head.get_recorded_retention().first_retained_round);
         Ok::<_, AdminError>(lost.map(|round| head.build_retention_raise(round)))
     };
     run_transaction(ledger, trust, plan_raise).await.map(drop)

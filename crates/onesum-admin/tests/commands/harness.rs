@@ -172,7 +172,11 @@ impl Deployment {
     pub async fn permit_recovery(&self) -> LinkRequest {
         let (admin, owner_keys) = (self.connect(), &self.enclave.fixture.owner_keys);
         let inspection = admin.inspect_replicas().await.unwrap();
-        let records = onesum_admin::OwnerRecords::default();
+        let search = admin.read_stored_states(&inspection, &[], &[], &|_| None, None);
+        let records = onesum_admin::OwnerRecords {
+            states: search.await.unwrap(),
+            ..Default::default()
+        };
         let signing =
             admin.sign_recovery([&owner_keys[0], &owner_keys[1]], &records, &inspection, &[]);
         let request = signing.await.unwrap();

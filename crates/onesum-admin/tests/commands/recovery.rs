@@ -142,7 +142,7 @@ async fn a_recovery_from_an_old_state_keeps_every_known_roster_change_and_policy
         deployment.ledger.restore_snapshot(&snapshot);
         let mut records = OwnerRecords {
             chain: seen.task.to_chain(),
-            request: None,
+            ..Default::default()
         };
         if is_witnessed {
             let witness = Witness {

@@ -5,17 +5,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_protocol::RoundNumber;
 use onesum_quorum::{Quorum, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::blobs::{CATALOGUE, list_archive_directories, needs_repair};
 use onesum_state::catalogue::{
-    TaskRecord, archive_task, import_records, list_changed_records, open_task, read_records,
-    store_record,
+    TaskRecord, archive_task, complete_record, import_records, list_changed_records,
+    list_incomplete_records, open_task, read_records, store_record,
 };
 use onesum_state::ledger::{
     Head, LedgerTrust, LedgerView, ProcessId, TaskLedger, build_task_prefix,
 };
-use onesum_state::recovery::record_log_state;
+use onesum_state::recovery::{archive_log_state, fetch_task_summaries, record_log_state};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::sleep;
@@ -60,19 +61,82 @@ impl CatalogueFollower {
         }
     }
 
-    /// Gives the ledger the records that a restore has taken from it. It must precede [`Self::follow_log`].
+    /// Gives the ledger the records that a restore has taken from it, from the stores and from the replicas.
+    /// It must precede [`Self::follow_log`].
     pub async fn import_records(&self) -> Result<()> {
-        let import = || import_records(&*self.ledger, &self.blobs);
-        Ok(self
-            .failures
-            .retry_step("catalogue", import)
-            .await
-            .map(drop)?)
+        let import = async || {
+            let records = import_records(&*self.ledger, &self.blobs).await?;
+            let Some(state) = self.quorum.get_state() else {
+                return Ok(());
+            };
+            let mut changed = list_changed_records(&records, state.certified());
+            for record in list_incomplete_records(&records, state.certified()) {
+                let (name, trust) = (record.name().to_owned(), state.to_trust(self.trust.file())?);
+                match complete_record(&self.quorum, &trust, record).await? {
+                    Some(record) => changed.push(record),
+                    None => self.failures.report_failure("catalogue", &format!(
+                        "the first spec of task {name} is lost; restore a backup from after its creation"
+                    )),
+                }
+            }
+            if !changed.is_empty() {
+                self.store_changes(&state, &changed).await?;
+            }
+            Ok::<_, StateError>(())
+        };
+        Ok(self.failures.retry_step("catalogue", import).await?)
     }
 
     /// Records each change of a task in the log, and deletes the ended ones there, until a fatal error.
     pub async fn follow_log(&self) -> Result<()> {
-        tokio::try_join!(biased; self.record_changes(), self.delete_ended_tasks(), self.repair_ended_tasks()).map(drop)
+        tokio::try_join!(
+            biased;
+            self.record_changes(),
+            self.delete_ended_tasks(),
+            self.repair_ended_tasks(),
+            self.complete_records(),
+            self.record_first_retirement()
+        )
+        .map(drop)
+    }
+
+    /// Stores `state`, and then the `records` that follow from it.
+    async fn store_changes(
+        &self,
+        state: &VerifiedState,
+        records: &[TaskRecord],
+    ) -> Result<(), StateError> {
+        // What a device has seen must outlast the loss of a replica, and be in the base of a recovery.
+        self.quorum.relay_state(state).await?;
+        record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
+        archive_log_state(&*self.ledger, &self.blobs).await?;
+        for record in records {
+            store_record(&*self.ledger, &self.blobs, record).await?;
+        }
+        Ok(())
+    }
+
+    /// The first task may have no record, so only the log's state keeps its retirement.
+    async fn record_first_retirement(&self) -> Result<()> {
+        let find_retirement = |state: &VerifiedState, _: &LoadedRecords| {
+            let task = state.state().tasks.get(&self.trust.root().id())?;
+            task.last_round.map(|_| state.clone())
+        };
+        let state = self.wait_for_value(find_retirement).await;
+        let store = || self.store_changes(&state, &[]);
+        Ok(self.failures.retry_step("catalogue", store).await?)
+    }
+
+    /// Repeats the search for a task's first spec, which a store that was down or a later restore may have.
+    async fn complete_records(&self) -> Result<()> {
+        let find_incomplete = |state: &VerifiedState, loaded: &LoadedRecords| {
+            list_incomplete_records(&loaded.records, state.certified()).pop()
+        };
+        loop {
+            self.wait_for_value(find_incomplete).await;
+            self.import_records().await?;
+            sleep(REPAIR_INTERVAL).await;
+        }
     }
 
     async fn record_changes(&self) -> Result<()> {
@@ -83,13 +147,9 @@ impl CatalogueFollower {
         loop {
             let state = self.wait_for_value(find_change).await;
             let attempt = async {
-                // What a device has seen must outlast the loss of a replica, and be in the base of a recovery.
-                self.quorum.relay_state(&state).await?;
-                record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
                 let records = read_records(&*self.ledger).await?;
-                for record in list_changed_records(&records, state.certified()) {
-                    store_record(&*self.ledger, &self.blobs, &record).await?;
-                }
+                let changed = list_changed_records(&records, state.certified());
+                self.store_changes(&state, &changed).await?;
                 self.view.refresh().await
             };
             match attempt.await {
@@ -174,15 +234,41 @@ impl CatalogueFollower {
         Ok(())
     }
 
-    /// Returns the head and the blobs of the ended task of `record`.
+    /// Gives `record` the final retention boundary, and returns the head and the blobs of its ended task.
     async fn archive_task(&self, record: &TaskRecord) -> Result<(Head, BlobStore), StateError> {
         let (task_id, trust) = (record.compute_id(), record.derive_trust(self.trust.file())?);
         let ledger = TaskLedger::new(self.ledger.clone(), task_id);
         let blobs = self.blobs.with_prefix(&build_task_prefix(task_id));
-        let head =
-            (open_task(&ledger, &blobs, &trust, record).await?).ok_or(StateError::LinkPending)?;
-        archive_task(&blobs, &head, record).await?;
+        let open_head = async |record: &TaskRecord| {
+            (open_task(&ledger, &blobs, &trust, record).await?).ok_or(StateError::LinkPending)
+        };
+        let (mut head, mut record) = (open_head(record).await?, record.clone());
+        if record.first_retained_round.is_none() && record.last_outcome.is_some() {
+            // The log deletes the task's marks with it, and this ledger may have lost their boundary.
+            let marked = self.fetch_marked_retention(&record).await?;
+            let boundary = head.retention.first_retained_round.max(marked);
+            record.first_retained_round = boundary.or(Some(RoundNumber::FIRST));
+            record = store_record(&*self.ledger, &self.blobs, &record).await?;
+            head = open_head(&record).await?;
+        }
+        archive_task(&blobs, &head, &record).await?;
         Ok((head, blobs))
+    }
+
+    /// Returns the latest boundary in the marks of the task of `record`, while the log has that task.
+    async fn fetch_marked_retention(
+        &self,
+        record: &TaskRecord,
+    ) -> Result<Option<RoundNumber>, StateError> {
+        let state = self.quorum.fetch_state().await?;
+        if !state.state().tasks.contains_key(&record.compute_id()) {
+            return Ok(None);
+        }
+        let trust = state.to_trust(self.trust.file())?;
+        let summaries =
+            fetch_task_summaries(&self.quorum, &trust, record.latest_definition()).await?;
+        let rounds = summaries.iter().map(|marked| marked.first_retained_round);
+        Ok(rounds.max().flatten())
     }
 
     async fn delete_task(&self, record: &TaskRecord) -> Result<()> {

@@ -9,18 +9,21 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use onesum_protocol::catalogue::{
-    CATALOGUE_PATH, MAX_SCHEMA_BYTES, TaskChange, build_entry_path, build_schema_path,
+    CATALOGUE_PATH, MAX_SCHEMA_BYTES, TASK_HISTORY_PATH, TaskChange, build_entry_path,
+    build_schema_path,
 };
 
 use super::reply::{NO_STORE, read_request_body, reject_request};
-use crate::catalogue::CatalogueRequests;
+use crate::catalogue::{CatalogueRequests, HistoryReader};
 use crate::request_error::RequestResult;
 
 /// Most of a request is its schema.
 const MAX_BODY_BYTES: usize = 2 * MAX_SCHEMA_BYTES;
 
 pub(super) fn build_routes(requests: Arc<CatalogueRequests>) -> Router {
+    let history = Arc::new(HistoryReader::new(requests.clone()));
     Router::new()
+        .route(TASK_HISTORY_PATH, get(get_history).with_state(history))
         .route(CATALOGUE_PATH, get(get_catalogue).post(post_change))
         .route(&build_entry_path("{name}"), get(get_entry))
         .route(&build_schema_path("{digest}"), get(get_schema))
@@ -31,6 +34,10 @@ async fn get_catalogue(
     State(requests): State<Arc<CatalogueRequests>>,
 ) -> RequestResult<impl IntoResponse> {
     Ok((NO_STORE, Json(requests.list_tasks().await?)))
+}
+
+async fn get_history(State(reader): State<Arc<HistoryReader>>) -> RequestResult<impl IntoResponse> {
+    Ok((NO_STORE, reader.read_history().await?))
 }
 
 async fn get_entry(

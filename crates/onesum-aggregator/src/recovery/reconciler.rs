@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{Certificate, Outcome};
-use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
+use onesum_quorum::{Quorum, ReplicaState, SharedMembers, VerifiedState, Watermark};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView, RoundTimerRecord};
 use onesum_state::recovery::{HeldMarks, LedgerMarks, record_log_state};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
@@ -262,6 +262,9 @@ impl Reconciler {
                     .find_certificate(certificate.statement.round())
                     .await?
                     .filter(|archived| archived.statement == certificate.statement);
+                let state = self.quorum.get_state();
+                let transaction =
+                    head.put_retirement(transaction, state.as_ref().map(VerifiedState::certified));
                 head.record_outcome(transaction, archived.as_ref().unwrap_or(certificate))
             }
             _ => head.require_same_outcome(transaction),

@@ -204,6 +204,15 @@ impl Archive {
                 Some(last) if last.statement.round() == round => last.clone(),
                 _ => self.read_certificate(round).await?,
             };
+            // The replicas keep their last certificate, but not the spec that a later one has replaced.
+            let task = &head.trust.task;
+            if task
+                .for_descriptor(&certificate.statement.descriptor)
+                .is_none()
+                && (task.versions().last()).is_some_and(|latest| round < latest.first_round)
+            {
+                return Err(AggregatorError::OutcomeLost(round));
+            }
             Ok(Arc::new(VerifiedOutcome::new(
                 certificate,
                 &self.trust.get().task,

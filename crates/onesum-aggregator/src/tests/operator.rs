@@ -107,7 +107,9 @@ impl Cluster {
     pub async fn begin_recovery(&mut self, absent_indexes: &[u8]) -> LinkRequest {
         let admin = self.connect_admin();
         let inspection = admin.inspect_replicas().await.unwrap();
+        let search = admin.read_stored_states(&inspection, absent_indexes, &[], &|_| None, None);
         let records = onesum_admin::OwnerRecords {
+            states: search.await.unwrap(),
             request: self.recovery_request.clone(),
             ..Default::default()
         };

@@ -215,7 +215,11 @@ impl Cluster {
         let admin = self.connect_local_admin();
         let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
         let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
-        let records = onesum_admin::OwnerRecords::default();
+        let search = admin.read_stored_states(&inspection, &absent_indexes, &[], &|_| None, None);
+        let records = onesum_admin::OwnerRecords {
+            states: search.await.expect("the memory volumes do not fail"),
+            ..Default::default()
+        };
         let owner_keys = self.list_owner_keys();
         let signing = admin.sign_recovery(
             owner_keys.each_ref(),

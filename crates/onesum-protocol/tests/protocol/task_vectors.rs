@@ -157,6 +157,7 @@ fn build_cases(version: &TaskVersion) -> Vec<Case<TaskResultInput>> {
         link.boundaries.push(build_boundary(1_000_000_001, 1))
     })
     .for_versions(versions);
+    let dropped = recovered.for_versions(versions);
     let [later, after_recovery] = [&changed, &recovered]
         .map(|deployment| deployment.for_versions(&[deployment.define_task(2, "fr", |_| {})]));
     let grown_first = FIXTURE.reshape_task(2, |spec| spec.dimension += 1);
@@ -187,6 +188,10 @@ fn build_cases(version: &TaskVersion) -> Vec<Case<TaskResultInput>> {
         accept(
             "after a recovery",
             abort_under(&resumed, 1, 1_000_000_001, None),
+        ),
+        accept(
+            "round in the gap of a dropped task",
+            abort_under(&dropped, 0, 1, None),
         ),
         accept(
             "created under a later link",
@@ -283,6 +288,11 @@ fn build_cases(version: &TaskVersion) -> Vec<Case<TaskResultInput>> {
             abort_under(&deleted, 1, 1, None),
         ),
         reject(
+            "recovery that has dropped the task",
+            Step::Certificate,
+            abort_under(&dropped, 1, 1_000_000_001, None),
+        ),
+        reject(
             "member outside the arm",
             Step::Entries,
             abort_with(&created, 0, &round, outsider.unwrap(), None),
@@ -312,4 +322,50 @@ fn the_file_is_current_and_each_case_fails_at_its_step() {
     let vectors: Vectors =
         serde_json::from_slice(&synchronize_file("tasks.json", json.as_bytes())).unwrap();
     assert_cases(&vectors.results, &FIXTURE.trust);
+}
+
+#[test]
+fn only_a_recovery_that_neither_continues_nor_deletes_a_task_puts_its_rounds_in_a_gap() {
+    // The fixture continues the first boundary of a link, which must be the first task's.
+    let mut versions = (1..).map(|count| FIXTURE.define_task(count, "de", |_| {}));
+    let is_after_first = |one: &TaskVersion| one.definition.compute_id() > FIXTURE.trust.task.id();
+    let version = versions.find(is_after_first).unwrap();
+    let task_id = version.definition.compute_id();
+    let find_gap = |deployment: &Fixture, round| {
+        let task = deployment
+            .for_versions(std::slice::from_ref(&version))
+            .trust
+            .task;
+        (task.find_gap(RoundNumber(round))).map(|epoch| (epoch.gap_start.0, epoch.first_round.0))
+    };
+    let delete_task = |link: &mut Link| link.deleted_tasks.push((task_id, RoundNumber(9)));
+    let (changed, recovered) = (
+        FIXTURE.change_roster(None, |_| {}),
+        FIXTURE.recover(None, 1),
+    );
+    assert_eq!(find_gap(&recovered, 1), Some((1, 1_000_000_001)));
+    assert_eq!(
+        find_gap(&recovered.recover(None, 2), 1),
+        Some((1, 1_000_000_001))
+    );
+    assert_eq!(find_gap(&recovered.recover(None, 2), 1_000_000_001), None);
+    assert_eq!(find_gap(&edit_last_link(&recovered, delete_task), 1), None);
+    assert_eq!(
+        find_gap(&edit_last_link(&changed, delete_task).recover(None, 1), 1),
+        None
+    );
+
+    let continued = edit_last_link(&changed, |link| {
+        link.boundaries.push(Boundary {
+            task_id,
+            first_round: RoundNumber(5),
+            gap_start: RoundNumber(5),
+            last_outcome_digest: Digest::default(),
+        })
+    });
+    assert_eq!(find_gap(&continued.recover(None, 1), 4), None);
+    assert_eq!(
+        find_gap(&continued.recover(None, 1), 5),
+        Some((5, 1_000_000_001))
+    );
 }

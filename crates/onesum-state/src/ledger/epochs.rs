@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Trust, Witness};
-use onesum_quorum::LinkRequest;
+use onesum_quorum::{CertifiedState, LinkRequest};
 use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, delete_leases, put_schedule, require_unchanged};
@@ -14,6 +14,7 @@ use super::records::{RoundTimerRecord, Schedule};
 use super::settings::select_settings;
 use super::versioned::Versioned;
 use crate::error::Result;
+use crate::task_record::TaskRecord;
 
 /// Builds the transaction that gives an empty ledger `map`, the chain of `task` and the pending `genesis`,
 /// and opens the first round of the last epoch of `task`.
@@ -67,15 +68,16 @@ pub async fn open_later_task(
                 let state = ledger.get(keys::LOG_STATE).await?;
                 let state = state
                     .as_ref()
-                    .map(Versioned::<onesum_quorum::CertifiedState>::decode)
+                    .map(Versioned::<CertifiedState>::decode)
                     .transpose()?;
-                let last_outcome = (state.as_ref())
-                    .and_then(|one| one.value.outcomes.get(&task.id()))
+                let certified = state.as_ref().map(|one| &one.value);
+                let last_outcome = (certified.and_then(|one| one.outcomes.get(&task.id())))
                     .filter(|last| last.statement.round() < first_round);
                 head.put_task_epoch(
                     head.require_same_links(Transaction::new()),
                     task,
                     last_outcome,
+                    certified,
                 )
             }
             None => {
@@ -93,28 +95,23 @@ pub async fn open_later_task(
 }
 
 impl Head {
-    /// Builds the transaction that leaves only the records of an ended task, unless this head has them.
-    /// `last_outcome` and this head's certificate must be archived.
-    pub fn build_end(&self, last_outcome: Option<&Certificate<Outcome>>) -> Option<Transaction> {
-        let unrecorded = last_outcome.filter(|last| {
-            Some(last.statement.round())
-                > self.last_certificate().map(|held| held.statement.round())
-        });
-        if let Some(certificate) = unrecorded {
-            return Some(
-                self.require_same_outcome(Transaction::new())
-                    .put(keys::OUTCOME, certificate.to_bytes()),
-            );
-        }
-        if !self.has_ended() {
-            return Some(self.build_retirement(RoundNumber(self.pending_round().0 - 1)));
+    /// Builds the next transaction that leaves only the records of the ended task of `record`, unless this head
+    /// has them. The last outcome of `record` and this head's certificate must be archived. `stored` is the stores'
+    /// latest certificate, for a record that has none.
+    pub fn build_end(
+        &self,
+        record: &TaskRecord,
+        stored: Option<&Certificate<Outcome>>,
+    ) -> Option<Transaction> {
+        if let Some(transaction) = self.build_final_head(record, stored) {
+            return Some(transaction);
         }
         let (is_led, is_closed) = (
             self.clock.value.leader.is_some(),
             self.is_after_end(self.open_round()),
         );
         (is_led || !is_closed).then(|| {
-            let transaction = (delete_rounds(self.require_open_round()))
+            let transaction = (delete_rounds(self.require_same_clock(self.require_open_round())))
                 .delete_prefix(keys::MODEL_PREFIX)
                 .delete_prefix(keys::NODE_PREFIX);
             let open_round = self.open_round().max(self.pending_round());
@@ -160,11 +157,13 @@ impl Head {
     /// first round of that chain's last epoch.
     ///
     /// The evidence of a halt becomes the pending witness, for the new epoch to check. So does the
-    /// replicas' `last_outcome` if the ledger lacks it, since the gap begins after it.
+    /// replicas' `last_outcome` if the ledger lacks it, since the gap begins after it. `certified` is a
+    /// state of that epoch, which says whether the task is still retired.
     pub fn build_epoch_start(
         &self,
         task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
+        certified: Option<&CertifiedState>,
     ) -> Transaction {
         let transaction = put_links(self.require_same_links(Transaction::new()), task, None);
         // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
@@ -173,7 +172,7 @@ impl Head {
             0 => require_unchanged(transaction, keys::LINEAGE, &self.lineage),
             _ => self.put_lineage(transaction, &lineage),
         };
-        self.put_task_epoch(transaction, task, last_outcome)
+        self.put_task_epoch(transaction, task, last_outcome, certified)
     }
 
     /// Extends `transaction` by the part of [`Self::build_epoch_start`] that each task does for itself.
@@ -182,6 +181,7 @@ impl Head {
         transaction: Transaction,
         task: &Task,
         last_outcome: Option<&Certificate<Outcome>>,
+        certified: Option<&CertifiedState>,
     ) -> Transaction {
         let mut transaction = self.require_same_witnesses(transaction);
         // No replica or device accepts an outcome under a link that the chain of `task` lacks.
@@ -195,11 +195,18 @@ impl Head {
         if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
             transaction = transaction.put(keys::PENDING_WITNESS, witness.to_bytes());
         }
-        let transaction = (transaction.delete(keys::ROLLBACK).delete(keys::LAST_ROUND))
-            .delete_prefix(keys::MODEL_PREFIX)
-            .delete_prefix(keys::PLAN_PREFIX)
-            .delete_prefix(keys::RESERVATION_PREFIX)
-            .delete_prefix(keys::NODE_PREFIX);
+        // A recovery from a state before the retirement undoes it.
+        let logged = certified.and_then(|one| one.state.tasks.get(&task.id()));
+        if logged.is_some_and(|logged| logged.last_round.is_none()) {
+            transaction = transaction.delete(keys::LAST_ROUND).delete(keys::FINAL);
+        }
+        let transaction = (self
+            .put_retirement(transaction, certified)
+            .delete(keys::ROLLBACK))
+        .delete_prefix(keys::MODEL_PREFIX)
+        .delete_prefix(keys::PLAN_PREFIX)
+        .delete_prefix(keys::RESERVATION_PREFIX)
+        .delete_prefix(keys::NODE_PREFIX);
         self.put_first_round(transaction, task)
     }
 

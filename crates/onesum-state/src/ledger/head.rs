@@ -48,6 +48,9 @@ pub struct Head {
     pub settings: RoundSettings,
     /// Set once the task is retired. The open round is then the last that takes uploads.
     pub last_round: Option<RoundNumber>,
+    /// Whether the task's record has ended it. Each round up to the last is then finished, also if its outcome
+    /// is lost, and the recorded retention boundary is final.
+    pub(super) is_final: bool,
     /// The version of the latest change of a [`TaskRecord`](crate::catalogue::TaskRecord).
     pub catalogue_version: Option<Version>,
     /// The open round's clock, and its leader.
@@ -159,6 +162,7 @@ impl Head {
         let mut head = Self {
             settings: select_settings(&map.value, task.id(), first_settings),
             last_round: last_round.transpose()?.map(|record| record.value.0),
+            is_final: find(keys::FINAL).is_some(),
             catalogue_version: find(keys::CATALOGUE).map(|record| record.version),
             schedule,
             links,
@@ -190,11 +194,7 @@ impl Head {
             upload_size: open_task.compute_upload_size(task.replica_set().replica_count()),
             read_at,
         };
-        let retained_rounds = head.settings.retained_rounds;
-        let recorded =
-            (head.retention_record.as_ref()).and_then(|record| record.value.first_retained_round);
-        head.retention.first_retained_round =
-            recorded.max(task.count_back(head.find_retention_end(), retained_rounds));
+        head.retention = head.compute_retention();
         Ok(Some(head))
     }
 
@@ -301,6 +301,17 @@ impl Head {
 
     /// The epoch's first round without an outcome.
     pub fn pending_round(&self) -> RoundNumber {
+        let end_round = self
+            .last_round
+            .filter(|_| self.is_final)
+            .map(RoundNumber::next);
+        end_round
+            .into_iter()
+            .fold(self.find_uncertified_round(), Ord::max)
+    }
+
+    /// The epoch's first round after this head's certificate. Only an ended task has a later pending round.
+    pub fn find_uncertified_round(&self) -> RoundNumber {
         let next_round = (self.last_certificate()).map(|last| last.statement.round().next());
         next_round.map_or(self.first_round(), |round| round.max(self.first_round()))
     }

@@ -7,6 +7,7 @@
 //! | `confirmations/NONCE/DIGEST` | `ConfirmationBatch` | while `head/replicas/unconfirmed` exists, and deleted with it |
 //! | `head/schedule` | `Schedule` | when a round closes; every batch requires its version |
 //! | `head/catalogue` | empty | with every change under `catalogue/` |
+//! | `head/final` | empty | once a created task has ended, with its last round and its final `head/retention` |
 //! | `head/last-round` | `LastRound` | once the task is retired |
 //! | `head/settings` | `RoundSettings` | with the first schedule of a created task |
 //! | `head/clock` | `RoundTimerRecord` | twice a second by the leader |
@@ -65,6 +66,7 @@ pub const SCHEDULE: &str = "head/schedule";
 pub const CLOCK: &str = "head/clock";
 pub(crate) const CATALOGUE_PREFIX: &str = "catalogue/";
 pub(crate) const CATALOGUE: &str = "head/catalogue";
+pub(crate) const FINAL: &str = "head/final";
 pub(crate) const LAST_ROUND: &str = "head/last-round";
 pub(crate) const SETTINGS: &str = "head/settings";
 /// The key of the cluster map.

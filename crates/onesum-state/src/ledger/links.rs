@@ -14,8 +14,8 @@ use onesum_storage::{Record, Version};
 use parking_lot::Mutex;
 
 use super::versioned::Versioned;
-use crate::catalogue::TaskRecord;
 use crate::error::{Result, StateError};
+use crate::task_record::TaskRecord;
 
 /// The value of `head/links`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -55,7 +55,10 @@ impl Head {
         let raised = Retention {
             first_retained_round: Some(first_retained_round),
         };
-        self.put_retention(Transaction::new(), self.retention.max(raised))
+        self.put_retention(
+            Transaction::new(),
+            self.get_recorded_retention().max(raised),
+        )
     }
 
     /// Returns the boundary in the ledger's record. [`Self::retention`] is at least that.

@@ -91,6 +91,7 @@ impl<L: Into<Lineage>> Progress<L> {
                 retained_rounds: 0,
             },
             first_retained_round: None,
+            task: None,
         }
     }
 }
@@ -141,6 +142,27 @@ mod tests {
         assert!(!decode_map(2, &[3]).has_change_missing_from(&map));
         assert!(decode_map(2, &[0]).has_change_missing_from(&map));
         assert!(decode_map(3, &[3]).has_change_missing_from(&map));
+    }
+
+    #[test]
+    fn version_6_is_decoded_without_a_task() {
+        let ledger_id = LedgerId::Etcd {
+            cluster_id: 7,
+            key_prefix: "k".into(),
+        };
+        let progress = (&ledger_id, Lineage::default(), 4_u64, 0_u32);
+        let map = (0_u8, [1_u8; 16], 3_u64, [2_u8; 32]);
+        let fields = (
+            *b"1SLU\x06",
+            progress,
+            (0_u8, false, 0_u32),
+            map,
+            Some(2_u64),
+        );
+        let summary = LedgerSummary::decode(&borsh::to_vec(&fields).unwrap()).unwrap();
+        assert_eq!(summary.map.get_version(), 3);
+        assert_eq!(summary.first_retained_round, Some(RoundNumber(2)));
+        assert_eq!(summary.task, None);
     }
 
     #[test]

@@ -77,7 +77,10 @@ async fn plan_chain_change(
     quorum.relay_state(state).await?;
     store_log_state(ledger, state.certified()).await?;
     Ok(Some(match head.links.awaits_recovery() {
-        true => head.build_epoch_start(&task, state.certified().outcomes.get(&task.id())),
+        true => {
+            let last_outcome = state.certified().outcomes.get(&task.id());
+            head.build_epoch_start(&task, last_outcome, Some(state.certified()))
+        }
         false => head.build_chain_extension(&task),
     }))
 }

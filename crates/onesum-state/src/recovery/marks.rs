@@ -315,7 +315,7 @@ impl LedgerMarks {
         Signed::sign(mark, &self.receipt_key)
     }
 
-    /// Returns the summary in `held`, if a receipt key of the trust file signed it for this epoch.
+    /// Returns the summary in `held`, if a receipt key of the trust file signed it for this epoch and task.
     pub fn open_mark(
         &self,
         held: &Option<Signed<LedgerMark>>,
@@ -324,6 +324,11 @@ impl LedgerMarks {
             .and_then(|held| held.verify(&self.list_known_keys()).ok())
             .filter(|mark| mark.task_digest == self.get_epoch_digest())
             .map(|mark| LedgerSummary::decode(&mark.content))
+            .filter(|decoded| {
+                decoded
+                    .iter()
+                    .all(|marked| marked.is_of_task(self.trust.root()))
+            })
             .transpose()
     }
 
@@ -402,7 +407,8 @@ impl LedgerMarks {
             .filter_map(|held| held.verify(&self.list_known_keys()).ok())
             .max_by_key(|mark| (is_current(mark), mark.sequence))
             .filter(|mark| !is_current(mark))?;
-        LedgerSummary::decode(&latest.content).ok()
+        (LedgerSummary::decode(&latest.content).ok())
+            .filter(|marked| marked.is_of_task(self.trust.root()))
     }
 
     /// Returns the lineage of each authentic mark of an earlier epoch.

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
+use onesum_protocol::{
+    DecodeError, Document, ModelDigest, PublicKey, RoundNumber, Task, TaskDefinition, Witness,
+};
 use onesum_storage::LedgerId;
 
 use super::marked_map::MarkedMap;
+use super::marked_task::MarkedTask;
 use crate::error::LedgerMismatch;
+use crate::format::decode_with_optional_field;
 use crate::ledger::{Head, Lineage};
 
 /// Only the keys that sign the watermarks of the unfinished rounds matter, and those are kept first.
@@ -38,12 +42,18 @@ pub struct LedgerSummary {
     pub map: MarkedMap,
     /// The results of every earlier round may have been deleted.
     pub first_retained_round: Option<RoundNumber>,
+    /// `None` in a mark of an earlier release.
+    pub task: Option<MarkedTask>,
 }
 
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_with_optional_field(bytes)
+    }
 }
 
 /// What a ledger lacks, and gets back from a mark without an operator.
@@ -87,6 +97,7 @@ impl LedgerSummary {
             halt: (head.rollback.as_ref()).map(|witness| truncate_witness(&witness.value)),
             map: MarkedMap::new(&head.map.value),
             first_retained_round: head.retention.first_retained_round,
+            task: Some(MarkedTask::new(head)),
             is_contested: false,
             earlier_keys: Vec::new(),
         };
@@ -111,11 +122,21 @@ impl LedgerSummary {
         self
     }
 
+    /// Whether this can be a summary of `task`. A mark of an earlier release names no task.
+    pub(crate) fn is_of_task(&self, task: &Task) -> bool {
+        let compute_id =
+            |definition: Option<&TaskDefinition>| definition.map(TaskDefinition::compute_id);
+        (self.task.iter()).all(|marked| {
+            compute_id(marked.first_definition.as_ref()) == compute_id(task.definition())
+        })
+    }
+
     /// Whether this summary can stand for `other`: it holds every write that still matters.
     pub fn includes(&self, other: &Self) -> bool {
         self.has_records_of(other, self.pending_round)
             && self.lineage.generation == other.lineage.generation
             && !self.is_contested
+            && (other.task.iter()).all(|task| self.task.iter().any(|own| own.includes(task)))
     }
 
     /// Whether [`Self::find_lost_records`] finds no difference.
@@ -203,7 +224,10 @@ fn truncate_witness(witness: &Witness) -> Witness {
 #[cfg(test)]
 mod tests {
     use onesum_protocol::testing::{Fixture, fingerprint_layout};
-    use onesum_protocol::{Digest, MemberList};
+    use onesum_protocol::{
+        Digest, MAX_TASK_NAME_LENGTH, MAX_TRAINER_KEY_COUNT, MemberList, RoundSettings,
+        TaskDefinition, TaskSpec, ValueType,
+    };
     use onesum_quorum::{MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES};
 
     use super::*;
@@ -248,9 +272,35 @@ mod tests {
                 removed_stores: (0..64).map(onesum_storage::StoreId).collect(),
             },
             first_retained_round: Some(RoundNumber::FIRST),
+            task: Some(MarkedTask {
+                first_definition: None,
+                settings: RoundSettings {
+                    target_member_count: Some(1),
+                    max_round_seconds: Some(1),
+                    ..RoundSettings::new(1, 1)
+                },
+                map_version: 1,
+            }),
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
-        let created_size = summary.drop_shared_records().to_bytes().len();
+        let name = "n".repeat(MAX_TASK_NAME_LENGTH);
+        let spec = TaskSpec {
+            trainer_keys: vec![fixture.receipt_key.public_key(); MAX_TRAINER_KEY_COUNT],
+            norm_bound: Some(1),
+            value_type: ValueType::NoisyFloats {
+                level: 1,
+                squared_radius: 1,
+                scalar_count: 1,
+                scalar_bound: 1,
+            },
+            schema_digest: Some(Digest::default()),
+            arm: Some(format!("{name}:0-1").parse().unwrap()),
+            ..TaskSpec::from_parameters(&name, round.task().parameters())
+        };
+        let mut created = summary.drop_shared_records();
+        created.task.as_mut().unwrap().first_definition =
+            Some(TaskDefinition::for_first_task(Digest::default(), spec));
+        let created_size = created.to_bytes().len();
         assert!(
             created_size + MAX_VERDICT_BYTES <= MAX_CREATED_MARK_BYTES,
             "{created_size}"
@@ -260,6 +310,6 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 6: 8188c50d");
+        assert_eq!(actual, "ledger summary 7: 1330258f");
     }
 }

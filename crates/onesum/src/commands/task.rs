@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use onesum_client::{Client, TaskOptions, read_key_file, read_trust_file};
-use onesum_cluster::{layout, list_aggregator_urls};
+use onesum_cluster::{layout, list_aggregator_urls, store_task_history};
 use onesum_protocol::catalogue::TaskEntry;
 use onesum_protocol::{PublicKey, SigningKey};
 use serde_json::{Value, json};
@@ -266,15 +266,23 @@ impl ChangeArguments {
             }
             (None, None) => bail!("pass DIR or --key"),
         };
-        let (entry, trust) = runtime::block_on_current_thread(async {
+        let (entry, trust, history_result) = runtime::block_on_current_thread(async {
             let trust = client.fetch_epochs().await?;
-            Ok((change(&client, &self.name, &key).await?, trust))
+            let entry = change(&client, &self.name, &key).await?;
+            let history_result = match &self.directory {
+                Some(directory) => store_task_history(directory, &client, &entry).await,
+                None => Ok(()),
+            };
+            Ok((entry, trust, history_result))
         })?;
         let task = describe_task(&trust, &entry)?;
         match self.service.json {
             true => print_line(task),
             false => print_line(format_report(&entry, &task["upload_bytes"])),
-        }
+        }?;
+        history_result.context(
+            "the task has changed, but the authority's directory has no record of that; run `onesum backup`",
+        )
     }
 }
 

@@ -1,0 +1,281 @@
+"""No loss of the ledger, the stores or the replicas undoes what is known of a task, or deletes its results."""
+
+import json
+import sys
+import tomllib
+
+import onesum
+import pytest
+
+from deployment import (
+    DIMENSION,
+    FIRST_RECOVERED_ROUND,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Deployment,
+    empty_directory,
+    find_commands,
+    wait_until,
+)
+
+sys.path.append(str(REPOSITORY / "verifier"))
+
+from onesum_verifier.blake3 import derive_key
+
+
+class HistoryDeployment(Deployment):
+    """Its rounds have too few members for a sum. Their member lists expire as sums do."""
+
+    def __init__(self, *options):
+        super().__init__("--aggregators", 1, "--memory-budget-mib", 2048, *options)
+        self.task_ids = {}
+
+    def change_task(self, verb, task, *options, is_remote=False):
+        """A remote delegate has no access to the authority's directory."""
+        if is_remote:
+            key = self.directory / "authority/delegate.key"
+            output = self.run_client("task", verb, task, *options, "--key", key, "--json")
+        else:
+            output = self.run("task", verb, self.directory, task, *options, "--json")
+        self.task_ids[task] = json.loads(output)["task_id"]
+
+    def create_task(self, task, *options, is_remote=False):
+        shape = ["--dimension", DIMENSION, "--max-clients", 2000, "--no-models"]
+        self.change_task("create", task, *shape, *options, is_remote=is_remote)
+
+    def build_path(self, task, path):
+        url_key = tomllib.loads(self.trust_path.read_text())["url_key"]
+        if task != "default":
+            seed = bytes.fromhex(url_key + self.task_ids[task])
+            url_key = derive_key("onesum v3 task url key", seed).hex()[: len(url_key)]
+        return f"/v2/tasks/{url_key}/{path}"
+
+    def fetch_json(self, path):
+        def fetch_body():
+            status, body = self.fetch_path(path)
+            return status == 200 and json.loads(body)
+
+        return wait_until(fetch_body, lambda: f"{path} succeeds: {self.fetch_path(path)}")
+
+    def fetch_codes(self, task, file, rounds):
+        paths = [self.build_path(task, f"rounds/{number}/{file}") for number in rounds]
+        return list(map(self.fetch_final_code, paths))
+
+    def wait_for_outcome(self, task, round_number):
+        path = self.build_path(task, f"rounds/{round_number}/outcome?wait_ms=5000")
+        wait_until(lambda: self.fetch_path(path)[0] == 200, lambda: self.fetch_path(path))
+
+    def finish_rounds(self, task, round_count):
+        for _ in range(round_count):
+            round_number = self.fetch_json(self.build_path(task, "rounds/current"))["round"]
+            self.run_admin("close", round_number, "--task", task)
+            self.wait_for_outcome(task, round_number)
+
+    def end_task(self, task, is_remote=False):
+        self.change_task("retire", task, is_remote=is_remote)
+        self.finish_rounds(task, 1)
+        self.wait_until_ended(task)
+        if task != "default":
+            wait_until(
+                lambda: f'deleted from the log task="{task}"' in self.read_log("aggregator-0"),
+                f"the log has deleted {task}",
+            )
+
+    def wait_until_ended(self, task):
+        path = f"catalogue/{task}"
+        wait_until(lambda: self.fetch_json(path)["state"] == "ended", f"{task} has ended")
+
+    def submit_update(self, task, dimension=DIMENSION):
+        """Returns the client, the device and the receipt."""
+        client, [device] = self.create_client().for_task(task), self.enroll_devices(1)
+        return client, device, client.submit(device, [1] * dimension)
+
+    def lose_storage(self):
+        self.lose_ledger()
+        for disk in self.list_disks():
+            empty_directory(disk)
+        self.run_admin("format")
+
+    def restore_storage(self, *arguments):
+        self.lose_storage()
+        self.restore_ledger(*arguments)
+        self.start_service()
+
+    def halt_and_recover(self):
+        self.stop_nodes("enclave-0", "enclave-1")
+        self.erase_data("enclave-0", "enclave-1")
+        self.start_nodes()
+        self.wait_until_unready("onesum recover")
+        self.run("recover", self.directory)
+
+    def recover_from_backups(self, *backups):
+        """Erases every disk, and follows the runbook."""
+        self.stop_nodes()
+        self.erase_data("enclave")
+        self.start_nodes("enclave")
+        self.lose_storage()
+        for backup in backups:
+            self.run_admin("restore", backup)
+        self.run("recover", self.directory)
+        self.run_admin("restore", backups[-1])
+        self.start_service()
+
+
+@pytest.fixture
+def start_deployment(create_deployment):
+    def start(*options):
+        return create_deployment(*options, deployment_type=HistoryDeployment).start_service()
+
+    return start
+
+
+def test_the_empty_rounds_of_a_retirement_expire_no_result_after_any_loss(start_deployment):
+    deployment = start_deployment("--retained-rounds", 2)
+    for task in "ended", "live":
+        deployment.create_task(task)
+    for task in "default", "ended":
+        deployment.finish_rounds(task, 2)
+        deployment.end_task(task)
+
+    def assert_retention(live_round):
+        deployment.finish_rounds("live", 1)
+        assert deployment.fetch_codes("live", "outcome", [live_round]) == ["ok"]
+        for task in "default", "ended":
+            codes = deployment.fetch_codes(task, "members", [1, 2, 3])
+            assert codes == ["result_expired", "ok", "ok"], task
+
+    assert_retention(1)
+    deployment.lose_ledger()
+    deployment.restore_ledger()
+    deployment.start_service()
+    assert_retention(2)
+    deployment.halt_and_recover()
+    deployment.wait_until_ready()
+    assert_retention(FIRST_RECOVERED_ROUND)
+    deployment.run_admin("backup", deployment.backup)
+    deployment.restore_storage(deployment.backup)
+    assert_retention(FIRST_RECOVERED_ROUND + 1)
+
+
+def test_a_recovery_continues_the_state_on_the_only_surviving_store(start_deployment):
+    deployment = start_deployment()
+    deployment.finish_rounds("default", 2)
+    deployment.run_admin("repair")
+    deployment.stop_nodes()
+    deployment.erase_data("enclave")
+    deployment.lose_ledger()
+    for disk in deployment.list_disks()[:2]:
+        empty_directory(disk)
+    deployment.start_nodes("enclave")
+    deployment.run_admin("restore", exit_code=1)
+
+    output = deployment.run("recover", deployment.directory)
+    assert "The rounds from 3 up to" in output
+    for command in find_commands(output, "set-store"):
+        deployment.run_admin(*command, "--format")
+    deployment.run_admin("restore")
+    deployment.start_service()
+    deployment.run_admin("repair")
+    assert deployment.fetch_codes("default", "members", [1, 2]) == ["ok", "ok"]
+
+
+@pytest.mark.parametrize("order", ["earlier_first", "after_activation", "before_recovery"])
+def test_a_backup_returns_its_results_in_any_order_of_restores(start_deployment, order):
+    deployment = start_deployment("--retained-rounds", 1)
+    tasks, earlier_backup = ["default", "german"], deployment.root / "earlier-backup"
+    deployment.create_task("german")
+    deployment.run_admin("configure", "--round-seconds", 3000)
+    deployment.run_admin("backup", earlier_backup)
+    for task in tasks:
+        deployment.run_admin("configure", "--task", task, "--retained-rounds", 100)
+        deployment.finish_rounds(task, 3)
+    deployment.run_admin("backup", deployment.backup)
+
+    if order == "before_recovery":
+        deployment.recover_from_backups(earlier_backup, deployment.backup)
+    else:
+        deployment.lose_storage()
+        if order == "earlier_first":
+            deployment.run_admin("restore", earlier_backup)
+        else:
+            deployment.restore_ledger()
+            deployment.start_service()
+            for task in tasks:
+                deployment.finish_rounds(task, 1)
+        deployment.restore_ledger(deployment.backup)
+        deployment.start_service()
+    for task in tasks:
+        settings = deployment.fetch_json(f"catalogue/{task}")["round_settings"]
+        assert settings["retained_rounds"] == 100
+        assert deployment.fetch_codes(task, "members", [1, 2, 3]) == ["ok"] * 3
+
+
+def test_a_task_that_no_backup_has_continues_after_its_reshape(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_task("german", is_remote=True)
+    deployment.change_task("reshape", "german", "--dimension", 16, is_remote=True)
+    deployment.finish_rounds("german", 9)
+    _, device, receipt = deployment.submit_update("german", 16)
+
+    deployment.restore_storage(deployment.backup)
+    client = deployment.create_client().for_task("german")
+    report = client.check_round(10, receipt=receipt, device=device, timeout=TIMEOUT_SECONDS)
+    assert report.abort_reason == "storage_lost"
+    assert deployment.submit_update("german", 16)[2].round_number == 11
+    deployment.run("task", "list", deployment.directory)
+    deployment.halt_and_recover()
+    deployment.wait_until_ready()
+    assert deployment.submit_update("german", 16)[2].round_number == FIRST_RECOVERED_ROUND
+
+
+def test_the_rounds_of_a_task_that_ended_after_the_backup_are_lost_and_not_denied(start_deployment):
+    deployment = start_deployment("--retained-rounds", 2)
+    deployment.create_task("saved")
+    deployment.finish_rounds("saved", 1)
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_task("unsaved")
+    for task in "saved", "unsaved":
+        deployment.end_task(task)
+
+    deployment.restore_storage(deployment.backup)
+    codes = deployment.fetch_codes("saved", "outcome", [1, 2, 9, 10])
+    assert codes == ["ok", "outcome_lost", "outcome_lost", "task_retired"]
+    assert deployment.fetch_codes("saved", "members", [1]) == ["ok"]
+    codes = deployment.fetch_codes("unsaved", "outcome", [1, 8, 9])
+    assert codes == ["outcome_lost", "outcome_lost", "task_retired"]
+
+
+def test_an_ended_task_keeps_its_retention_boundary_without_the_ledger(start_deployment):
+    deployment = start_deployment("--retained-rounds", 1)
+    deployment.create_task("german")
+    deployment.finish_rounds("german", 2)
+    deployment.run_admin("configure", "--task", "german", "--retained-rounds", 100)
+    deployment.end_task("german")
+
+    deployment.lose_ledger()
+    deployment.restore_ledger()
+    deployment.start_service()
+    assert deployment.fetch_codes("german", "members", [1, 2, 3]) == ["result_expired", "ok", "ok"]
+
+
+def test_a_recovery_from_an_older_backup_undoes_no_change_of_a_task(start_deployment):
+    deployment = start_deployment()
+    for task in "retired", "raised":
+        deployment.create_task(task)
+    deployment.run_admin("backup", deployment.backup)
+    deployment.end_task("retired")
+    deployment.change_task("reshape", "raised", "--min-member-count", 1500)
+    deployment.create_task("later")
+    deployment.change_task("reshape", "later", "--dimension", 16)
+    deployment.change_task("retire", "default")
+
+    deployment.recover_from_backups(deployment.backup)
+    for task in "retired", "default":
+        deployment.wait_until_ended(task)
+        with pytest.raises(onesum.TaskRetiredError):
+            deployment.submit_update(task)
+    tasks = json.loads(deployment.run("task", "list", deployment.directory, "--json"))
+    [raised] = [task for task in tasks if task["name"] == "raised"]
+    assert raised["min_member_count"] == 1500
+    assert deployment.submit_update("later", 16)[2].round_number == FIRST_RECOVERED_ROUND
