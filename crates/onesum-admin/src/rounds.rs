@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use onesum_protocol::RoundNumber;
 use onesum_state::StateError;
-use onesum_state::ledger::{Head, RoundTimerRecord, compute_duration_after_close, run_transaction};
+use onesum_state::ledger::{Head, build_clock_after_close, run_transaction};
 use onesum_storage::CommitStatus;
 
 use crate::VerifiedLedger;
@@ -24,10 +24,7 @@ impl VerifiedLedger<'_> {
             if round > open_round {
                 return Err(AdminError::NotOpened { round, open_round });
             }
-            let clock = RoundTimerRecord::start(compute_duration_after_close(
-                &head,
-                head.get_round_duration(),
-            ));
+            let clock = build_clock_after_close(&head);
             Ok((round == open_round).then(|| head.build_close(round.next(), clock)))
         };
         (run_transaction(&*self.marks.ledger, &self.marks.trust, plan_close).await).map(drop)

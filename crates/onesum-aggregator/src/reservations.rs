@@ -76,9 +76,15 @@ impl Reserver {
         }
         let has_model = (head.resolve_model(round, self.check_ins.has_models)).is_some();
         // This precedes the signatures, which would be most of the cost of a refusal.
-        (self.find_offer(&head, round))
-            .filter(|offer| has_model && offer.cohort.takes_reservations())
+        let offer = (self.find_offer(&head, round).filter(|_| has_model))
             .ok_or_else(|| refuse_reservation(round))?;
+        if !offer.cohort.takes_reservations() {
+            let requests = self.get_requests(round);
+            let grants = apply_storage_timeout(requests.grants.lock()).await?;
+            if !grants.has_granted(request.credential.enrolment.device_id, request.window) {
+                return Err(refuse_reservation(round));
+            }
+        }
         let announced = (self.check_ins.announcements.get(round)).ok_or(Unready::NotAnnounced)?;
         let device_id = (request.verify(&head.trust.task, round)).map_err(Problem::from)?;
         check_credential_expiry(

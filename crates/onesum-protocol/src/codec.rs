@@ -48,7 +48,7 @@ pub trait Document: BorshSerialize + BorshDeserialize {
 
     /// Decodes exactly one message. Signatures are not checked.
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode_payload(strip_header(bytes, Self::NAME, Self::MAGIC, Self::VERSION)?)
+        decode_current(bytes)
     }
 }
 
@@ -70,6 +70,11 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("messages hold no floats and fewer than 2^32 items")
 }
 
+/// Decodes a document that has [`Document::VERSION`], for a [`Document::from_bytes`] that also converts earlier ones.
+pub fn decode_current<T: Document>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_payload(strip_header(bytes, T::NAME, T::MAGIC, T::VERSION)?)
+}
+
 /// Decodes a document of the current version, or converts one of version 1, which has the type `Old`.
 pub(crate) fn decode_or_convert<T: Document, Old: BorshDeserialize>(
     bytes: &[u8],
@@ -77,7 +82,7 @@ pub(crate) fn decode_or_convert<T: Document, Old: BorshDeserialize>(
 ) -> Result<T, DecodeError> {
     match strip_header(bytes, T::NAME, T::MAGIC, 1) {
         Ok(payload) => decode_as(T::NAME, payload).map(convert),
-        Err(_) => decode_payload(strip_header(bytes, T::NAME, T::MAGIC, T::VERSION)?),
+        Err(_) => decode_current(bytes),
     }
 }
 

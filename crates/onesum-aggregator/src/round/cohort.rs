@@ -42,6 +42,8 @@ pub(crate) struct Cohort {
     pub duration_ms: u64,
     /// Whether the plan asks for extensions even if the round is unlikely to reach the floor.
     is_extension_explicit: bool,
+    /// Whether the task or the plan sets `max_duration_ms`.
+    is_max_duration_explicit: bool,
     max_clients: u32,
     ceiling_ppm: u32,
     grant_count: u32,
@@ -76,6 +78,7 @@ impl Cohort {
                 .max_duration_seconds
                 .or(plan.target_member_count)
                 .is_some(),
+            is_max_duration_explicit: plan.max_duration_seconds.is_some(),
             max_clients,
             ceiling_ppm: parameters.selection_ppm,
             grant_count: head
@@ -96,6 +99,12 @@ impl Cohort {
     /// Whether the round has under `min_member_count` members.
     pub fn is_underfilled(&self) -> bool {
         self.member_count < self.min_member_count
+    }
+
+    /// Returns the longest duration, unless it is the default.
+    pub fn find_explicit_max_duration_ms(&self) -> Option<u64> {
+        self.is_max_duration_explicit
+            .then_some(self.max_duration_ms)
     }
 
     /// Whether the round has a target, and that many members.
@@ -260,6 +269,7 @@ impl Cohort {
             duration_ms: 0,
             max_duration_ms: 0,
             is_extension_explicit: false,
+            is_max_duration_explicit: false,
             max_clients: u32::MAX,
             ceiling_ppm: SELECT_ALL_PPM,
             grant_count: 0,

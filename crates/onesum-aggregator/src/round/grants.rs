@@ -4,6 +4,7 @@
 //! for it. So all nodes together never exceed the quota, and no crash lets the round close too early.
 
 use std::collections::HashMap;
+use std::iter::zip;
 
 use onesum_protocol::{DeviceId, UploadWindow};
 use onesum_state::ledger::{Head, Hold, ProcessId, ReservationShare, Reservations};
@@ -39,8 +40,8 @@ pub(crate) enum GrantDecision {
 
 pub(crate) struct Grants {
     process: ProcessId,
-    /// Whether each device that has asked has a grant. A repeated request counts only once.
-    devices: HashMap<DeviceId, bool>,
+    /// The last granted window of each device that has asked. A repeated request counts only once.
+    devices: HashMap<DeviceId, Option<UploadWindow>>,
     grant_count: u32,
     sample_count: u32,
 }
@@ -55,22 +56,35 @@ impl Grants {
         }
     }
 
+    /// Whether this process has granted `device_id` a window that ends no earlier than `window`. A grant is
+    /// never withdrawn, so it holds even if the round needs no further device.
+    pub fn has_granted(&self, device_id: DeviceId, window: UploadWindow) -> bool {
+        let compute_ends = |window: UploadWindow| {
+            [window.start_in_ms, window.start_offset_ms]
+                .map(|start_ms| start_ms.saturating_add(window.length_ms))
+        };
+        (self.devices.get(&device_id).copied().flatten()).is_some_and(|granted| {
+            zip(compute_ends(window), compute_ends(granted))
+                .all(|(end_ms, granted_ms)| end_ms <= granted_ms)
+        })
+    }
+
     /// `offer` is that of the round in `head`.
     pub fn decide(&mut self, head: &Head, offer: &Offer, request: GrantRequest) -> GrantDecision {
         let stored = self.get_share(head, offer);
-        let has_grant = self.devices.get(&request.device_id) == Some(&true);
+        let has_grant = matches!(self.devices.get(&request.device_id), Some(Some(_)));
         let has_advance = self.grant_count < stored.grant_count;
         let free_count = offer.cohort.count_free_reservations();
         // This bounds `devices`.
         if !offer.cohort.takes_reservations()
             || (offer.threshold_ppm == 0 && !has_grant && !has_advance)
         {
-            return GrantDecision::Refuse;
+            return self.repeat_grant(request);
         }
         let hold = (offer.compute_hold(request.window))
             .filter(|_| has_grant || has_advance || free_count > 0);
         if request.is_sampled && !self.devices.contains_key(&request.device_id) {
-            self.devices.insert(request.device_id, false);
+            self.devices.insert(request.device_id, None);
             self.sample_count += 1;
         }
         let node_count = head.nodes.len().max(1) as u32;
@@ -90,9 +104,9 @@ impl Grants {
             return GrantDecision::Write(self.build_record(head, offer, share));
         }
         if hold.is_none() {
-            return GrantDecision::Refuse;
+            return self.repeat_grant(request);
         }
-        self.devices.insert(request.device_id, true);
+        self.devices.insert(request.device_id, Some(request.window));
         self.grant_count += u32::from(!has_grant);
         GrantDecision::Grant
     }
@@ -107,10 +121,19 @@ impl Grants {
         has_verdict: impl Fn(DeviceId) -> bool,
     ) -> Option<Reservations> {
         let (stored, clock) = (self.get_share(head, offer), &head.clock.value);
-        let is_done = |(&device_id, &has_grant): (_, &bool)| !has_grant || has_verdict(device_id);
+        let is_done =
+            |(&device_id, window): (_, &Option<_>)| window.is_none() || has_verdict(device_id);
         (hold.compute_deadline_ms(clock) < stored.hold.compute_deadline_ms(clock)
             && self.devices.iter().all(is_done))
         .then(|| self.build_record(head, offer, ReservationShare { hold, ..stored }))
+    }
+
+    /// Answers a request that gets no new hold.
+    fn repeat_grant(&self, request: GrantRequest) -> GrantDecision {
+        match self.has_granted(request.device_id, request.window) {
+            true => GrantDecision::Grant,
+            false => GrantDecision::Refuse,
+        }
     }
 
     fn get_share(&self, head: &Head, offer: &Offer) -> ReservationShare {

@@ -16,7 +16,7 @@ const MAX_LEAD_DIVISOR: u64 = 50;
 
 /// Returns the phase of the grid on which the round of `clock` opened, if it has never been paused.
 pub(super) fn compute_phase_ms(clock: &RoundTimerRecord, unix_time_ms: u64) -> u64 {
-    subtract_modulo(unix_time_ms, clock.elapsed_ms, clock.duration_ms)
+    subtract_modulo(unix_time_ms, clock.elapsed_ms, clock.compute_duration_ms())
 }
 
 /// Returns the intake time with which a round of `duration_ms` opens at `unix_time_ms`. Whole periods
@@ -37,7 +37,7 @@ pub(super) fn estimate_intake_time_ms(
     unix_time_ms: u64,
 ) -> u64 {
     let duration_ms = duration.as_millis() as u64;
-    let phase_ms = (clock.grid_phase_ms).filter(|_| clock.duration_ms == duration_ms);
+    let phase_ms = (clock.grid_phase_ms).filter(|_| clock.compute_duration_ms() == duration_ms);
     duration_ms
         - phase_ms.map_or(0, |phase_ms| {
             compute_head_start_ms(phase_ms, duration_ms, unix_time_ms)

@@ -192,7 +192,7 @@ impl RoundMachine {
         let deadline_ms = observation.compute_deadline_ms(&observation.clock);
         let committed_until_ms = elapsed_ms.saturating_sub(observation.backlog.as_millis() as u64);
         // A deadline that has since been extended is flushed too, to show that the node was alive.
-        let duration_ms = observation.clock.duration_ms.max(1);
+        let duration_ms = observation.clock.compute_duration_ms();
         let flushed_ms = [deadline_ms, committed_until_ms / duration_ms * duration_ms]
             .into_iter()
             .find(|time_ms| (1..=committed_until_ms).contains(time_ms));
@@ -225,12 +225,10 @@ impl RoundMachine {
             tick_count: observation.clock.tick_count.wrapping_add(tick_count),
             ..observation.clock
         };
-        if let (false, Some(duration)) =
-            (clock.has_planned_duration, observation.planned_durations[0])
-        {
-            clock.duration_ms = duration.as_millis() as u64;
-            (clock.has_planned_duration, clock.grid_phase_ms) = (true, None);
-            return Some(ClockWrite::Update(clock));
+        // A restore can lose the plan, so the clock keeps a copy.
+        let planned = clock.apply_plan(observation.planned_durations[0]);
+        if planned != clock {
+            return Some(ClockWrite::Update(planned));
         }
         // A wait for the model is no outage, so the grid begins anew where the intake does.
         if observation.is_awaiting_model {
@@ -248,6 +246,9 @@ impl RoundMachine {
         }
         if observation.cohort.is_underfilled() {
             clock.underfilled_ms = elapsed_ms;
+            // The operator can lower the longest duration, but not a deadline that has been announced.
+            clock.max_loss_deadline_ms = (observation.cohort.find_explicit_max_duration_ms())
+                .map(|max_duration_ms| max_duration_ms.max(recorded_deadline_ms));
             // A node that fails just before the deadline cannot report its loss.
             if has_flush_timed_out && observation.is_missing_flush_new(&clock, recorded_deadline_ms)
             {
@@ -262,7 +263,7 @@ impl RoundMachine {
             // The extensions grow until they leave a device that checks in the longest training time.
             let max_extension_ms =
                 observation.round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD;
-            clock.duration_ms =
+            clock.wait_deadline_ms =
                 recorded_deadline_ms.saturating_add(recorded_deadline_ms.min(max_extension_ms));
             clock.early_deadline_ms = None;
             return Some(ClockWrite::Update(clock));
@@ -305,10 +306,10 @@ impl RoundMachine {
         observation: &Observation,
         clock: &RoundTimerRecord,
     ) -> RoundTimerRecord {
-        let planned_duration = observation.planned_durations[1];
-        let next = RoundTimerRecord::start(planned_duration.unwrap_or(observation.round_duration));
+        let next = RoundTimerRecord::start(observation.round_duration)
+            .apply_plan(observation.planned_durations[1]);
         let grid_phase_ms = (clock.grid_phase_ms).filter(|_| {
-            next.duration_ms == clock.duration_ms
+            next.duration_ms == clock.compute_duration_ms()
                 && clock.elapsed_ms >= clock.duration_ms
                 && !observation.will_await_model
         });
@@ -319,7 +320,6 @@ impl RoundMachine {
             elapsed_ms,
             grid_phase_ms,
             start_ms: clock.start_ms + clock.elapsed_ms - elapsed_ms,
-            has_planned_duration: planned_duration.is_some(),
             supply: observation.cohort.measure_supply(clock.elapsed_ms),
             leader: clock.leader,
             tick_count: clock.tick_count,
@@ -343,7 +343,7 @@ impl Observation<'_> {
     /// A node that is gone for good must extend a round only once. So a missing flush counts if it
     /// is the round's first loss, or if the node flushed the round's previous deadline.
     fn is_missing_flush_new(&self, clock: &RoundTimerRecord, deadline_ms: u64) -> bool {
-        let last_duration = deadline_ms.saturating_sub(clock.duration_ms)..deadline_ms;
+        let last_duration = deadline_ms.saturating_sub(clock.compute_duration_ms())..deadline_ms;
         find_last_loss_ms(self.round, clock, self.nodes.values()).is_none()
             || (self.nodes.values().filter(|node| node.round == self.round))
                 .filter_map(|node| node.flushed_ms)

@@ -2,15 +2,20 @@
 
 use std::time::Duration;
 
-use onesum_protocol::api::{CheckInReply, UpcomingRound};
+use onesum_protocol::api::{CHECK_IN_MAX_AGE, CheckInReply, UpcomingRound};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, RoundNumber, UploadWindow};
-use onesum_state::ledger::{Head, Hold, compute_horizon_ms, get_deadline_ms};
+use onesum_state::ledger::{
+    Head, Hold, compute_horizon_ms, compute_unreserved_deadline_ms, get_deadline_ms,
+};
 
 use super::cohort::Cohort;
 use super::grid::estimate_intake_time_ms;
 
 /// A process raises its hold at most once for this much time, and a round closes at most this much later.
 const HOLD_PADDING_MS: u64 = 1_000;
+
+/// How far a window may end after the deadline, in all. The device has planned on a check-in from a cache.
+const MAX_OVERRUN_MS: u64 = CHECK_IN_MAX_AGE.as_millis() as u64 + 1_000;
 
 /// The ledger and this node at one time.
 pub(crate) struct Timetable<'a> {
@@ -34,6 +39,8 @@ pub(crate) struct Offer {
     pub max_deadline_in_ms: u64,
     /// The hold that ends at `max_deadline_in_ms`.
     max_hold: Hold,
+    /// How far a window may end after `max_hold`.
+    max_overrun_ms: u64,
     /// The task's intake time now.
     task_time_ms: u64,
 }
@@ -108,6 +115,14 @@ impl Timetable<'_> {
                 true => deadline_in_ms.max(cohort.max_duration_ms.saturating_sub(past_ms)),
                 false => deadline_in_ms,
             };
+            // Otherwise each reservation could move the deadline further.
+            let overrun_ms = match offset == 0 && is_presented_open {
+                true => (past_ms + max_deadline_in_ms).saturating_sub(
+                    compute_unreserved_deadline_ms(head)
+                        .max(cohort.max_duration_ms * u64::from(is_short)),
+                ),
+                false => 0,
+            };
             Offer {
                 round,
                 cohort,
@@ -119,6 +134,7 @@ impl Timetable<'_> {
                     task_time_ms: task_time_ms + max_deadline_in_ms,
                     round_time_ms: past_ms + max_deadline_in_ms - opens_in_ms,
                 },
+                max_overrun_ms: MAX_OVERRUN_MS.saturating_sub(overrun_ms),
                 task_time_ms,
             }
         })
@@ -132,15 +148,15 @@ impl Offer {
             task_time_ms: (hold.task_time_ms + HOLD_PADDING_MS).min(self.max_hold.task_time_ms),
             round_time_ms: (hold.round_time_ms + HOLD_PADDING_MS).min(self.max_hold.round_time_ms),
         }
+        .merge(hold)
     }
 
-    /// Returns the hold that keeps the round open for `window`, unless that ends too late. The device
-    /// has planned on an older check-in, so it may lose the second half of its window.
+    /// Returns the hold that keeps the round open until the end of `window`, unless that ends too late.
     pub fn compute_hold(&self, window: UploadWindow) -> Option<Hold> {
         let (start_in_ms, length_ms) = (window.start_in_ms, window.length_ms);
+        let max_overrun_ms = self.max_overrun_ms.min(length_ms / 2);
         let fit_window = |start_ms: u64, limit_ms: u64| {
-            (start_ms.saturating_add(length_ms / 2) <= limit_ms)
-                .then(|| limit_ms.min(start_ms.saturating_add(length_ms)))
+            (start_ms.checked_add(length_ms)).filter(|&end_ms| end_ms <= limit_ms + max_overrun_ms)
         };
         let task_start_ms = self.task_time_ms.saturating_add(start_in_ms);
         Some(Hold {

@@ -22,7 +22,7 @@ impl MemberHistory {
             self.0.lock().push((clock.elapsed_ms, member_count));
             let next_ms = clock
                 .elapsed_ms
-                .saturating_add(clock.duration_ms / SAMPLE_COUNT);
+                .saturating_add(clock.compute_duration_ms() / SAMPLE_COUNT);
             head = view
                 .wait_for(|head| head.open_round() > round || head.clock.value.elapsed_ms > next_ms)
                 .await;

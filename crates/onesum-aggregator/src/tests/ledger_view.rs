@@ -21,21 +21,27 @@ use crate::task_runtime::TaskRuntime;
 const ROUND: RoundNumber = RoundNumber::FIRST;
 
 /// A view with its follower, and no other part.
-struct TestView {
-    view: Arc<LedgerView>,
-    faults: FaultInjector,
-    follower: AbortOnDropHandle<Result<(), StateError>>,
+pub(super) struct TestView {
+    pub view: Arc<LedgerView>,
+    pub faults: FaultInjector,
+    pub follower: AbortOnDropHandle<Result<(), StateError>>,
 }
 
 impl TestView {
-    async fn start(cluster: &Cluster) -> Self {
+    /// Returns once the view has a head.
+    pub async fn start(cluster: &Cluster) -> Self {
+        let started = Self::spawn(cluster);
+        started.view.refresh().await.unwrap();
+        started.faults.take_calls();
+        started
+    }
+
+    pub fn spawn(cluster: &Cluster) -> Self {
         let faults = FaultInjector::new();
         let node =
             TaskRuntime::create_first(cluster.settings.clone(), cluster.open_dependencies(&faults))
                 .unwrap();
         let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
-        node.view.refresh().await.unwrap();
-        faults.take_calls();
         Self {
             view: node.view.clone(),
             faults,
@@ -59,7 +65,7 @@ impl TestView {
     }
 }
 
-fn block_watch(faults: &FaultInjector) -> FaultHandle {
+pub(super) fn block_watch(faults: &FaultInjector) -> FaultHandle {
     faults.inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Watch)
 }
 

@@ -16,7 +16,11 @@ use onesum_testing::wait_for_value;
 use super::harness::{Cluster, TestNode, crash, get_code, send};
 
 /// Reboots the first `replica_count` replicas together with `node`, and returns the new node.
-async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -> TestNode {
+pub(super) async fn reboot_hosts(
+    cluster: &Cluster,
+    node: TestNode,
+    replica_count: usize,
+) -> TestNode {
     crash(node).await;
     let replicas = &cluster.enclave.replicas[..replica_count];
     replicas.iter().for_each(|replica| replica.stop());
@@ -29,15 +33,12 @@ async fn read_earlier_member_count(cluster: &Cluster) -> Option<u32> {
     Some(start.value.member_count)
 }
 
-/// Passes deadlines until a round gets a longer duration instead of its close, and returns that round.
+/// Passes deadlines until a round gets a later deadline instead of its close, and returns that round.
 async fn pass_deadlines_until_held(cluster: &Cluster) -> RoundNumber {
-    let (control, duration_ms) = (
-        cluster.control_rounds(),
-        cluster.read_head().await.clock.value.duration_ms,
-    );
+    let control = cluster.control_rounds();
     wait_for_value(async || {
         let head = cluster.read_head().await;
-        if head.clock.value.duration_ms > duration_ms {
+        if head.clock.value.wait_deadline_ms > head.clock.value.duration_ms {
             return Some(head.open_round());
         }
         control

@@ -18,14 +18,14 @@ use crate::round::get_deadline_ms;
 
 const FIRST: RoundNumber = RoundNumber::FIRST;
 const ROUND_MS: u64 = ROUND_DURATION.as_millis() as u64;
-const WINDOW_MS: u64 = 10_000;
+pub(super) const WINDOW_MS: u64 = 10_000;
 
-fn derive_device(cluster: &Cluster, index: u64) -> Device {
+pub(super) fn derive_device(cluster: &Cluster, index: u64) -> Device {
     cluster.enclave.fixture.derive_device(1_000_000 + index)
 }
 
 /// Requests a window in a round that opens in `opens_in_ms`.
-async fn reserve(
+pub(super) async fn reserve(
     cluster: &Cluster,
     node: &TestNode,
     device: &Device,
@@ -41,7 +41,7 @@ async fn reserve(
     put_reservation(node, round, &reservation).await
 }
 
-async fn put_reservation(
+pub(super) async fn put_reservation(
     node: &TestNode,
     round: RoundNumber,
     body: &Reservation,

@@ -28,13 +28,15 @@ const MIN_EXTENSION_LIMIT_MS: u64 = 60_000;
 
 /// Returns the intake time at which the round that is open in `head` ends, with its extensions.
 pub fn get_deadline_ms(head: &Head) -> u64 {
-    compute_deadline_ms(
-        head.open_round(),
-        &head.clock.value,
-        head.nodes.values(),
-        head.upload_size,
-    )
-    .max(head.compute_hold_ms())
+    compute_unreserved_deadline_ms(head).max(head.compute_hold_ms())
+}
+
+/// Like [`get_deadline_ms`], without the time that reservations add.
+pub fn compute_unreserved_deadline_ms(head: &Head) -> u64 {
+    let round = head.open_round();
+    // The leader has yet to copy a plan that has just arrived.
+    let clock = (head.clock.value).apply_plan(head.find_planned_duration(round));
+    compute_deadline_ms(round, &clock, head.nodes.values(), head.upload_size)
 }
 
 /// Returns how far ahead a check-in may announce any time, while the open round has `remaining_ms`.
@@ -42,14 +44,25 @@ pub fn compute_horizon_ms(remaining_ms: u64, round_duration: Duration) -> u64 {
     remaining_ms.max(round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD)
 }
 
-/// Returns the duration of the round that opens if the one that is open in `head` closes now.
+/// Returns the clock of the round that opens if an operator closes the one that is open in `head` now.
 ///
 /// It inherits the remaining time, so every later deadline that a check-in has announced still holds.
 /// The horizon bounds what a series of early closes accumulates.
-pub fn compute_duration_after_close(head: &Head, round_duration: Duration) -> Duration {
+pub fn build_clock_after_close(head: &Head) -> RoundTimerRecord {
     let remaining_ms = get_deadline_ms(head).saturating_sub(head.clock.value.elapsed_ms);
-    let horizon = Duration::from_millis(compute_horizon_ms(remaining_ms, round_duration));
-    horizon.min(Duration::from_millis(remaining_ms) + round_duration)
+    // A check-in takes its horizon from one of these durations.
+    let max_duration = (head
+        .models
+        .keys()
+        .map(|&round| head.resolve_duration(round)))
+    .fold(head.get_round_duration(), Duration::max);
+    let horizon_ms = compute_horizon_ms(remaining_ms, max_duration);
+    let clock = RoundTimerRecord::start(head.get_round_duration())
+        .apply_plan(head.find_planned_duration(head.open_round().next()));
+    RoundTimerRecord {
+        inherited_ms: remaining_ms.min(horizon_ms.saturating_sub(clock.duration_ms)),
+        ..clock
+    }
 }
 
 /// Computes the deadline of `round`, whose clock is `clock` and whose uploads have `upload_size` bytes.
@@ -60,7 +73,7 @@ pub fn compute_deadline_ms<'a>(
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
     upload_size: usize,
 ) -> u64 {
-    let duration_ms = clock.duration_ms.max(1);
+    let duration_ms = clock.compute_duration_ms();
     let limit_ms = duration_ms.saturating_mul(MAX_DURATION_FACTOR);
 
     // A restart of all nodes loses every upload in progress. The time to repeat one covers the queue
@@ -79,10 +92,11 @@ pub fn compute_deadline_ms<'a>(
         let return_ms = (loss_ms.saturating_add(RETURN_MS))
             .clamp(duration_ms, limit_ms.max(MIN_EXTENSION_LIMIT_MS));
         let extension_count = clock.underfilled_ms.min(return_ms) / duration_ms;
-        duration_ms.saturating_mul(1 + extension_count)
+        (duration_ms.saturating_mul(1 + extension_count))
+            .min(clock.max_loss_deadline_ms.unwrap_or(u64::MAX))
     });
 
-    let extended_ms = clock.extension.unwrap_or_default().deadline_ms;
+    let extended_ms = (clock.extension.unwrap_or_default().deadline_ms).max(clock.wait_deadline_ms);
     let planned_ms = (duration_ms.max(extended_ms)).max(after_loss.unwrap_or(0));
     let deadline_ms =
         (clock.early_deadline_ms.unwrap_or(planned_ms)).max(after_restart.unwrap_or(0));

@@ -1,5 +1,6 @@
 //! Pins the layout of each stored format to its version.
 
+use onesum_protocol::Document;
 use onesum_protocol::testing::fingerprint_layout;
 
 use super::decision_records::DecisionClock;
@@ -36,7 +37,7 @@ fn no_format_changes_without_its_version() {
         [
             "schedule record 8: 93bf53ff",
             "link record 2: 66d6aab3",
-            "clock record 4: e257947c",
+            "clock record 5: 523688e3",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",
             "batch record 3: afb20bed",
@@ -52,5 +53,29 @@ fn no_format_changes_without_its_version() {
             "unconfirmed start record 1: 81df412c",
             "confirmation batch 1: d7165af2",
         ]
+    );
+}
+
+#[test]
+fn a_clock_record_of_release_0_5_opens() {
+    let bytes = b"\
+        \x31\x53\x4c\x43\x04\x00\xdd\x6d\x00\x00\x00\x00\x00\x11\x13\x00\x00\x00\x00\x00\x00\x11\
+        \x13\x00\x00\x00\x00\x00\x00\x01\xf7\x03\x00\x00\x00\x00\x00\x00\x00\x01\xb6\x7d\x42\x42\
+        \x77\xa8\xd8\x24\x99\x37\x19\x3a\x12\xf6\xb3\xb4\xcd\x13\x00\x00\x00\x00\x00\x00\x01\xe0\
+        \x2e\x2f\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00";
+    let expected = RoundTimerRecord {
+        duration_ms: 7_200_000,
+        elapsed_ms: 4_881,
+        underfilled_ms: 4_881,
+        restart_ms: Some(1_015),
+        leader: Some(ProcessId(0xb4b3_f612_3a19_3799_24d8_a877_4242_7db6)),
+        tick_count: 5_069,
+        grid_phase_ms: Some(3_092_192),
+        ..RoundTimerRecord::default()
+    };
+    assert_eq!(RoundTimerRecord::from_bytes(bytes), Ok(expected));
+    assert_eq!(
+        RoundTimerRecord::from_bytes(&expected.to_bytes()),
+        Ok(expected)
     );
 }

@@ -33,8 +33,8 @@ mod versioned;
 mod view;
 
 pub use deadline::{
-    RETURN_MS, compute_deadline_ms, compute_duration_after_close, compute_horizon_ms,
-    find_last_loss_ms, get_deadline_ms,
+    RETURN_MS, build_clock_after_close, compute_deadline_ms, compute_horizon_ms,
+    compute_unreserved_deadline_ms, find_last_loss_ms, get_deadline_ms,
 };
 pub use decision_records::{
     has_uncounted_merge, merge_decisions, migrate_decisions, read_decisions, read_latest_version,

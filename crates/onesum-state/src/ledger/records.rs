@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Digest, Document, Entry, MemberSet, ModelDigest, RoundNumber, TaskId};
+use onesum_protocol::{
+    DecodeError, Digest, Document, Entry, MemberSet, ModelDigest, RoundNumber, TaskId,
+    decode_current,
+};
 use onesum_quorum::Exclusion;
 
 use super::decisions::CommandHistory;
@@ -43,7 +46,7 @@ impl Document for Schedule {
 /// time: time since the round opened during which some aggregator could take uploads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundTimerRecord {
-    /// The deadline without any extension.
+    /// The task's duration when the round opened, or else the one in the trainer's plan.
     pub duration_ms: u64,
     /// The round's intake time so far.
     pub elapsed_ms: u64,
@@ -67,10 +70,16 @@ pub struct RoundTimerRecord {
     pub has_planned_duration: bool,
     /// The latest extension for too few members.
     pub extension: Option<Extension>,
-    /// Replaces `duration_ms` and every extension for too few members, once the round has its target.
+    /// Replaces the duration and every extension for too few members, once the round has its target.
     pub early_deadline_ms: Option<u64>,
     /// The estimates at the opening.
     pub supply: Supply,
+    /// The time that an operator's close of the previous round has added to the duration.
+    pub inherited_ms: u64,
+    /// The latest deadline that the wait for the confirmation of the replicas' states has set.
+    pub wait_deadline_ms: u64,
+    /// No loss extends the round beyond this. It is set if the task or the plan has a longest duration.
+    pub max_loss_deadline_ms: Option<u64>,
 }
 
 impl RoundTimerRecord {
@@ -79,6 +88,25 @@ impl RoundTimerRecord {
         Self {
             duration_ms: duration.as_millis() as u64,
             ..Self::default()
+        }
+    }
+
+    /// Returns the deadline without any extension.
+    pub fn compute_duration_ms(&self) -> u64 {
+        self.duration_ms.saturating_add(self.inherited_ms).max(1)
+    }
+
+    /// Returns this clock with the duration of the trainer's plan, if there is one and the clock lacks it.
+    #[must_use]
+    pub fn apply_plan(self, planned_duration: Option<Duration>) -> Self {
+        match planned_duration.filter(|_| !self.has_planned_duration) {
+            Some(duration) => Self {
+                duration_ms: duration.as_millis() as u64,
+                has_planned_duration: true,
+                grid_phase_ms: None,
+                ..self
+            },
+            None => self,
         }
     }
 }
@@ -106,7 +134,16 @@ pub struct Supply {
 impl Document for RoundTimerRecord {
     const NAME: &'static str = "clock record";
     const MAGIC: [u8; 4] = *b"1SLC";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        /// The encoding of the three fields that version 5 has appended, with their defaults.
+        const ADDED_FIELDS: [u8; 17] = [0; 17];
+        match bytes.strip_prefix(b"1SLC\x04") {
+            Some(payload) => decode_current(&[b"1SLC\x05", payload, &ADDED_FIELDS].concat()),
+            None => decode_current(bytes),
+        }
+    }
 }
 
 /// One node's facts about `round`, in the times of its [`RoundTimerRecord`].
