@@ -19,7 +19,6 @@ use crate::replica_probe::{ReplicaProbe, ReplicaReport};
 pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted or were upgraded, and cannot tell that from a reverted snapshot; results wait until min_member_count devices have confirmed the open round, or uploaded, which does not suffice if the ledger has lost receipts. If no replica's disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
 
 pub(crate) struct StateConfirmer {
-    pub min_member_count: u32,
     pub ledger: Arc<dyn Ledger>,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
@@ -126,7 +125,7 @@ impl StateConfirmer {
 
     /// Whether `min_member_count` distinct devices have confirmed `start`, or have uploaded since.
     async fn has_enough_devices(&self, head: &Head, start: &UnconfirmedStart) -> Result<bool> {
-        let min_count = self.min_member_count as usize;
+        let min_count = head.get_open_parameters().min_member_count as usize;
         let mut device_ids = head.list_confirming_devices(&*self.ledger).await?;
         for log in self.view.list_logs_from(start.open_round) {
             let earlier_count = match log.round() == start.open_round {

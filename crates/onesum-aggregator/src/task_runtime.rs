@@ -450,7 +450,6 @@ impl TaskRuntime {
 
     fn build_confirmer(&self) -> StateConfirmer {
         StateConfirmer {
-            min_member_count: self.task.trust.task.parameters().min_member_count,
             ledger: self.task.ledger.clone(),
             quorum: self.task.quorum.clone(),
             view: self.view.clone(),

@@ -42,7 +42,7 @@ pub enum ClientError {
     )]
     CredentialReplaced(RoundNumber),
     #[error(
-        "the update was encoded for another schema_digest or norm_bound than the task's; nothing was sent, so encode the tensors with the task's schema"
+        "the update was encoded for another schema_digest or norm_bound than the task's, or its noise is too low for the task's spec; nothing was sent, so encode the tensors with the task's schema"
     )]
     ForeignSchema,
     #[error(transparent)]

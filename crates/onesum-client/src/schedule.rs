@@ -273,10 +273,22 @@ impl Schedule {
         options: &CheckInOptions,
         max_upload_in: Duration,
     ) -> Result<CheckIn, ClientError> {
-        let (reserve, training_time) = (self.compute_reserve(options)?, options.training_time);
+        let training_time = options.training_time;
+        // A reshape can change the upload's size, so a link may suit only some of the rounds.
+        let compute_reserve = |round| self.compute_reserve(round, options);
+        if self
+            .rounds
+            .iter()
+            .all(|one| compute_reserve(one.round).is_err())
+        {
+            compute_reserve(self.open_round())?;
+        }
         let history = store.load_history()?;
         for scheduled in &self.rounds {
             let round = scheduled.round;
+            let Ok(reserve) = compute_reserve(round) else {
+                continue;
+            };
             let earliest = scheduled.opens_in.max(training_time);
             // A round that has been lengthened fills as fast as any other. One that must be extended
             // for this device takes less time to spread its uploads.
@@ -371,11 +383,16 @@ impl Schedule {
         (self.rounds.iter()).find(|scheduled| scheduled.round == round)
     }
 
-    /// Returns how long before its deadline the upload must start. A link too slow for two uploads
-    /// gets the first tenth of a round. Fails if no round can ever suit the device.
-    fn compute_reserve(&self, options: &CheckInOptions) -> Result<Duration, ClientError> {
+    /// Returns how long before the deadline of `round` the upload must start. A link too slow for two uploads
+    /// gets the first tenth of a round. Fails if no round with that spec can suit the device.
+    fn compute_reserve(
+        &self,
+        round: RoundNumber,
+        options: &CheckInOptions,
+    ) -> Result<Duration, ClientError> {
         let (round_duration, training_time) = (self.round_duration, options.training_time);
-        let upload_time = estimate_transfer_time(&self.task, options.uplink_bytes_per_second);
+        let task = self.task.for_round(round);
+        let upload_time = estimate_transfer_time(task, options.uplink_bytes_per_second);
         if upload_time > round_duration {
             return Err(ClientError::UplinkTooSlow {
                 upload_time,
@@ -389,7 +406,7 @@ impl Schedule {
                 max_time,
             });
         }
-        let margin = (2 * SETUP_TIME + estimate_preparation_time(&self.task) + MAX_REPLY_AGE)
+        let margin = (2 * SETUP_TIME + estimate_preparation_time(task) + MAX_REPLY_AGE)
             .min(round_duration / 5);
         Ok((2 * upload_time + margin).min(round_duration - round_duration / 10))
     }

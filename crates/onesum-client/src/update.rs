@@ -174,10 +174,11 @@ pub(crate) fn compute_round_zcdp(task: &Task, noise: UpdateNoise) -> Result<f64,
     Ok(noise.zcdp_alone / f64::from(task.parameters().min_member_count))
 }
 
-/// Checks that `task` has the schema and the bounds for which `noise` was sized.
+/// Checks that `task` has the schema, the bounds and the floor for which `noise` was sized.
 fn check_noise(task: &Task, noise: UpdateNoise) -> Result<(), ClientError> {
     if task.parameters().schema_digest != Some(noise.schema_digest)
         || !noise.matches_bounds(task.parameters())
+        || !noise.is_sufficient_for(task)
     {
         return Err(ClientError::ForeignSchema);
     }

@@ -15,7 +15,7 @@ use crate::{ClusterError, Deployment, InitOptions, files, layout};
 /// How long the earlier deployment's ledger may take to answer.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Where [`InitOptions::read_from_deployment`] found `round_seconds` and `retained_rounds`.
+/// Where [`InitOptions::read_from_deployment`] found the round settings. Only the ledger has the task's reshapes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SettingsSource {
     /// The cluster map in the ledger.
@@ -50,25 +50,30 @@ impl InitOptions {
         let node_settings: Option<NodeSettings> = (deployment.find_aggregator_directory()?)
             .map(|directory| files::read_toml(&directory.join(layout::CONFIG_FILE)))
             .transpose()?;
-        let (settings, source) = match deployment.read_task_settings(node_settings.as_ref()).await {
-            Ok(found) => found,
-            Err(reason) => {
-                let settings = TaskSettings {
-                    round_seconds: initial.round_seconds,
-                    retained_rounds: initial.retained_rounds,
-                    target_member_count: initial.target_member_count,
-                    max_round_seconds: initial.max_round_seconds,
-                };
-                (settings, SettingsSource::DeploymentFile { reason })
-            }
-        };
-        let task = trust.task.parameters();
+        let (task, settings, source) =
+            match deployment.read_task_settings(node_settings.as_ref()).await {
+                Ok(found) => found,
+                Err(reason) => {
+                    let settings = TaskSettings {
+                        round_seconds: initial.round_seconds,
+                        retained_rounds: initial.retained_rounds,
+                        target_member_count: initial.target_member_count,
+                        max_round_seconds: initial.max_round_seconds,
+                    };
+                    (
+                        trust.task.clone(),
+                        settings,
+                        SettingsSource::DeploymentFile { reason },
+                    )
+                }
+            };
+        let (norm_bound, task) = (find_clipping_bound(&task), task.parameters());
         let options = Self {
             dimension: task.dimension,
             value_bits: task.value_bits,
             max_clients: task.max_clients,
             min_member_count: task.min_member_count,
-            norm_bound: find_clipping_bound(&trust.task),
+            norm_bound,
             selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
             value_type: task.value_type,
             schema_digest: task.schema_digest,
@@ -114,11 +119,11 @@ fn find_clipping_bound(task: &Task) -> Option<u64> {
 }
 
 impl Deployment {
-    /// Reads the round settings that are in force. The error says why they are out of reach.
+    /// Reads the task with its latest spec, and the round settings that are in force. The error says why they are out of reach.
     async fn read_task_settings(
         &self,
         node_settings: Option<&NodeSettings>,
-    ) -> Result<(TaskSettings, SettingsSource), String> {
+    ) -> Result<(Task, TaskSettings, SettingsSource), String> {
         if self.needs_migration() {
             let node = node_settings.ok_or("its aggregators' config files are on other hosts")?;
             let settings = TaskSettings {
@@ -129,17 +134,20 @@ impl Deployment {
                 target_member_count: None,
                 max_round_seconds: None,
             };
-            return Ok((settings, SettingsSource::NodeConfig));
+            return Ok((
+                self.trust.task.clone(),
+                settings,
+                SettingsSource::NodeConfig,
+            ));
         }
-        let read_map = async {
+        let read_ledger = async {
             let (access, _key_file) = self.configure_access()?;
-            Ok::<_, ClusterError>(Admin::connect(&access).await?.read_map().await?)
+            let admin = Admin::connect(&access).await?;
+            Ok::<_, ClusterError>((admin.read_trust().await?.task, admin.read_map().await?))
         };
-        let map = (tokio::time::timeout(LEDGER_TIMEOUT, read_map).await)
-            .map_err(|_| format!("its ledger did not answer within {LEDGER_TIMEOUT:?}"))?;
-        Ok((
-            map.map_err(|error| error.to_string())?.task,
-            SettingsSource::ClusterMap,
-        ))
+        let (task, map) = (tokio::time::timeout(LEDGER_TIMEOUT, read_ledger).await)
+            .map_err(|_| format!("its ledger did not answer within {LEDGER_TIMEOUT:?}"))?
+            .map_err(|error| error.to_string())?;
+        Ok((task, map.task, SettingsSource::ClusterMap))
     }
 }

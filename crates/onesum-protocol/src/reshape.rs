@@ -163,6 +163,15 @@ impl Task {
         }
     }
 
+    /// Checks that the trust file's task may be given `spec`. `self` is that task, with any versions.
+    ///
+    /// It is stricter than [`Trust::for_versions`], which must also accept what release 0.5 has certified.
+    pub fn check_first_task_spec(&self, spec: &TaskSpec) -> Result<(), EpochError> {
+        let original = self.to_original_task();
+        original.validate_version(&TaskDefinition::for_first_task(self.id().0, spec.clone()))?;
+        check_protection_amounts(original.parameters(), spec)
+    }
+
     /// `self` must have its original spec.
     fn validate_version(&self, definition: &TaskDefinition) -> Result<Shape, EpochError> {
         let (spec, original) = (&definition.spec, self.parameters());
@@ -201,4 +210,42 @@ fn check_protections(original: &TaskParameters, spec: &TaskSpec) -> Result<(), E
         return Ok(());
     };
     Err(EpochError::WeakerFirstTask(weakened_setting))
+}
+
+/// Compares the amounts of the noise and of the norm bound, whose presence [`check_protections`] requires.
+fn check_protection_amounts(original: &TaskParameters, spec: &TaskSpec) -> Result<(), EpochError> {
+    // The squared noise multiplier of a sum is `level^2 * min_member_count / squared_radius`.
+    let measure_noise = |value_type, min_member_count: u32| match value_type {
+        ValueType::NoisyFloats {
+            level,
+            squared_radius,
+            ..
+        } => Some((
+            f64::from(level).powi(2) * f64::from(min_member_count),
+            squared_radius as f64,
+        )),
+        _ => None,
+    };
+    let has_less_noise = (measure_noise(original.value_type, original.min_member_count))
+        .zip(measure_noise(spec.value_type, spec.min_member_count))
+        // `squared_radius` has been rounded up.
+        .is_some_and(
+            |((pinned_variance, pinned_radius), (variance, squared_radius))| {
+                variance * pinned_radius < pinned_variance * (squared_radius - 1.0)
+            },
+        );
+    // A bound is in steps, whose size each schema chooses. So only the schemas show which bound is higher.
+    let has_other_schema = (original.schema_digest.zip(spec.schema_digest))
+        .is_some_and(|(pinned, digest)| pinned != digest);
+    let has_higher_bound = match (original.value_type, original.norm_bound) {
+        _ if has_other_schema => false,
+        (_, Some(pinned)) => spec.norm_bound.is_none_or(|bound| bound > pinned),
+        (ValueType::Integers, None) => false,
+        (value_type, None) => (spec.value_type, spec.dimension) != (value_type, original.dimension),
+    };
+    match (has_less_noise, has_higher_bound) {
+        (true, _) => Err(EpochError::WeakerFirstTask("noise")),
+        (_, true) => Err(EpochError::WeakerFirstTask("norm bound")),
+        _ => Ok(()),
+    }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zeroize::Zeroizing;
 
-use crate::{Digest, ModelDigest, SigningKey, TaskParameters, ValueType};
+use crate::{Digest, ModelDigest, SigningKey, Task, TaskParameters, ValueType};
 
 const HASH_KEY_CONTEXT: &str = "onesum v1 update hash key";
 
@@ -70,6 +70,10 @@ pub struct UpdateNoise {
     pub norm_bound: Option<u64>,
     /// The schema's value type, which has the bounds of a task of floats.
     pub value_type: ValueType,
+    /// The number of members whose noise together has the schema's noise multiplier.
+    pub min_member_count: u32,
+    /// That multiplier, in thousandths.
+    pub noise_permille: u32,
     /// The zCDP of a sum, times the number of its members that add their noise. It is finite.
     pub zcdp_alone: f64,
     /// The [`hash_update`] of all values before the noise, which every encoding of the update shares.
@@ -88,6 +92,14 @@ impl UpdateNoise {
     /// Whether the task has the schema's bounds, which every update with this noise meets.
     pub fn matches_bounds(&self, parameters: &TaskParameters) -> bool {
         (parameters.norm_bound, parameters.value_type) == (self.norm_bound, self.value_type)
+    }
+
+    /// Whether every sum of `task` has the schema's noise, and at least the noise that its spec states.
+    pub fn is_sufficient_for(&self, task: &Task) -> bool {
+        task.parameters().min_member_count >= self.min_member_count
+            && task
+                .spec()
+                .is_none_or(|spec| spec.noise_permille <= self.noise_permille)
     }
 }
 

@@ -98,7 +98,12 @@ impl Schema {
         let noise = noise_plan.map(|plan| {
             let norm_bound = self.compute_norm_bound();
             let noiseless_hash = hash_update(device_key, &values);
-            let noise = plan.describe_noise(self.digest(), norm_bound, noiseless_hash);
+            let noise = plan.describe_noise(
+                self.digest(),
+                norm_bound,
+                self.compute_noise_permille(),
+                noiseless_hash,
+            );
             add_update_noise(&noise, &mut values);
             noise
         });

@@ -194,12 +194,15 @@ impl NoisePlan {
         &self,
         schema_digest: Digest,
         norm_bound: Option<u64>,
+        noise_permille: u32,
         noiseless_hash: Digest,
     ) -> UpdateNoise {
         UpdateNoise {
             schema_digest,
             norm_bound,
             value_type: self.to_value_type(),
+            min_member_count: self.min_member_count,
+            noise_permille,
             log_step: self.log_step,
             zcdp_alone: self.compute_zcdp_alone(),
             noiseless_hash,

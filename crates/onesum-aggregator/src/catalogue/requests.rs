@@ -7,15 +7,16 @@ use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase, TaskVersion};
 use onesum_protocol::{
-    Digest, FIRST_TASK_NAME, RoundNumber, TaskDefinition, TaskId, TaskRequest, Trust,
+    Digest, FIRST_TASK_NAME, RoundNumber, Task, TaskDefinition, TaskId, TaskRequest, Trust,
 };
 use onesum_quorum::{CommandError, Quorum, QuorumError, TaskChangeError};
 use onesum_state::StateError;
 use onesum_state::catalogue::list_changed_records;
 use onesum_state::ledger::{Head, LedgerView};
+use onesum_tensors::Schema;
 
 use super::records::{LoadedRecords, RecordSender};
-use super::schemas::Schemas;
+use super::schemas::{Schemas, check_pinned_schema, parse_schema};
 use crate::error::Result;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -160,11 +161,21 @@ impl CatalogueRequests {
                     spec: spec.clone(),
                 },
             };
-            let planned = match definition.is_first_task() {
-                true => trust.for_versions(&[TaskVersion {
-                    first_round: head.open_round(),
-                    definition,
-                }]),
+            let is_first_task = definition.is_first_task();
+            let planned = match is_first_task {
+                true => {
+                    // The log cannot compare these, since only the trust file has the first task's.
+                    let latest = trust.describe_latest_spec(&describe_first_task(&head, &loaded));
+                    if spec.trainer_keys != latest.trainer_keys {
+                        return Err(reject_change(TaskChangeError::OtherTrainers));
+                    }
+                    (trust.task.check_first_task_spec(spec)).and_then(|()| {
+                        trust.for_versions(&[TaskVersion {
+                            first_round: head.open_round(),
+                            definition,
+                        }])
+                    })
+                }
                 false => trust.for_task(&definition),
             };
             let planned =
@@ -172,13 +183,13 @@ impl CatalogueRequests {
             let task = planned.task.clone();
             (self.check_capacity)(planned)
                 .map_err(|error| RequestError::new(ErrorCode::LimitExceeded, error))?;
-            match (&change.schema, spec.schema_digest) {
-                (Some(json), _) => self.schemas.store_schema(&task, json).await?,
-                (None, Some(digest)) if !has_schema(&head, &loaded, digest) => {
-                    let detail = "the spec has a new schema_digest, but the request has no schema";
-                    return Err(RequestError::new(ErrorCode::BadRequest, detail));
+            if let Some(schema) = self.check_schema(&head, &task, change).await? {
+                if is_first_task {
+                    check_pinned_schema(&trust, &schema)?;
                 }
-                (None, _) => {}
+                if change.schema.is_some() {
+                    self.schemas.store_schema(&schema).await?;
+                }
             }
         }
         let decision = apply_storage_timeout(self.quorum.decide_task_request(request)).await?;
@@ -190,6 +201,34 @@ impl CatalogueRequests {
         };
         self.wait_until_recorded().await?;
         self.find_task(&task_id.to_string()).await
+    }
+
+    /// Returns the schema of the planned `task`, from `change` or else as it is stored, if it fits every field
+    /// of that task's spec.
+    async fn check_schema(
+        &self,
+        head: &Head,
+        task: &Task,
+        change: &TaskChange,
+    ) -> RequestResult<Option<Schema>> {
+        let json = match (&change.schema, task.parameters().schema_digest) {
+            (Some(json), _) => return parse_schema(task, json).map(Some),
+            (None, None) => return Ok(None),
+            (None, Some(digest)) => self.find_schema(digest).await,
+        };
+        // A trust file may have only the digest of its schema, but it pins what depends on that schema.
+        let is_pinned = task.id() == head.trust.task.id()
+            && task.parameters().schema_digest
+                == task.for_round(RoundNumber(0)).parameters().schema_digest;
+        match json {
+            Ok(json) => parse_schema(task, &String::from_utf8_lossy(&json)).map(Some),
+            Err(error) if error.problem.code != ErrorCode::NotFound => Err(error),
+            Err(_) if is_pinned => Ok(None),
+            Err(_) => {
+                let detail = "the deployment lacks the schema of the spec's schema_digest, and the request has none";
+                Err(RequestError::new(ErrorCode::BadRequest, detail))
+            }
+        }
     }
 
     /// A client that repeats a request after a lost reply then finds its effect in the catalogue.

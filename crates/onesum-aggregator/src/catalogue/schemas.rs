@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::MAX_SCHEMA_BYTES;
-use onesum_protocol::{Digest, Task};
+use onesum_protocol::{Digest, EpochError, Task, Trust};
 use onesum_state::StateError;
 use onesum_state::catalogue::build_schema_directory;
 use onesum_storage::BlobStore;
@@ -30,20 +30,8 @@ impl Schemas {
         Self { blobs, cached }
     }
 
-    /// Makes `json` durable, if it is the schema of `task`.
-    pub async fn store_schema(&self, task: &Task, json: &str) -> RequestResult<()> {
-        if json.len() > MAX_SCHEMA_BYTES {
-            let detail = format!(
-                "the schema has {} bytes; the limit is {MAX_SCHEMA_BYTES}",
-                json.len()
-            );
-            return Err(RequestError::new(ErrorCode::LimitExceeded, detail));
-        }
-        let reject = |reason: String| {
-            RequestError::new(ErrorCode::BadRequest, format!("invalid schema: {reason}"))
-        };
-        let schema = Schema::from_json(json).map_err(|error| reject(error.to_string()))?;
-        (schema.check_task(task)).map_err(|error| reject(error.to_string()))?;
+    /// Makes `schema` durable.
+    pub async fn store_schema(&self, schema: &Schema) -> RequestResult<()> {
         let directory = build_schema_directory(schema.digest());
         let writing = self.blobs.put(&directory, schema.to_compact_json().into());
         apply_storage_timeout(writing)
@@ -76,4 +64,40 @@ impl Schemas {
         };
         Ok(apply_storage_timeout(read_blob).await??)
     }
+}
+
+/// Parses `json`, which must be the schema of `task`.
+pub(super) fn parse_schema(task: &Task, json: &str) -> RequestResult<Schema> {
+    if json.len() > MAX_SCHEMA_BYTES {
+        let detail = format!(
+            "the schema has {} bytes; the limit is {MAX_SCHEMA_BYTES}",
+            json.len()
+        );
+        return Err(RequestError::new(ErrorCode::LimitExceeded, detail));
+    }
+    let reject = |reason: String| {
+        RequestError::new(ErrorCode::BadRequest, format!("invalid schema: {reason}"))
+    };
+    let schema = Schema::from_json(json).map_err(|error| reject(error.to_string()))?;
+    (schema.check_task(task)).map_err(|error| reject(error.to_string()))?;
+    Ok(schema)
+}
+
+/// Fails if `schema` has less noise or a higher `clip_norm` than the one in the trust file of `first_trust`.
+pub(super) fn check_pinned_schema(first_trust: &Trust, schema: &Schema) -> RequestResult<()> {
+    let Some(Ok(pinned)) = first_trust.schema.as_deref().map(Schema::from_json) else {
+        return Ok(());
+    };
+    let (pinned, parameters) = (pinned.parameters(), schema.parameters());
+    let [pinned_norm, clip_norm] =
+        [pinned, parameters].map(|one| one.clip_norm.unwrap_or(f64::INFINITY));
+    let weakened_setting = if parameters.noise_multiplier < pinned.noise_multiplier {
+        "noise"
+    } else if clip_norm > pinned_norm {
+        "clip_norm"
+    } else {
+        return Ok(());
+    };
+    let error = EpochError::WeakerFirstTask(weakened_setting);
+    Err(RequestError::new(ErrorCode::LimitExceeded, error))
 }

@@ -158,13 +158,10 @@ fn a_device_with_a_budget_refuses_weaker_settings() {
         Err(ClientError::PrivacyBudget(BudgetError::NoNoise))
     ));
 
-    // With a quarter of the members, one round costs four.
+    // With a quarter of the members, one round would cost four.
     phone.fixture = build_fixture(&phone.schema, 1_000);
     let result = phone.prepare_update(1, &update);
-    assert!(matches!(
-        result,
-        Err(ClientError::PrivacyBudget(BudgetError::Exceeded { .. }))
-    ));
+    assert!(matches!(result, Err(ClientError::ForeignSchema)));
 
     // The other members of this task add less noise.
     phone.fixture = build_fixture(&build_schema(0.01), 4_000);
@@ -193,6 +190,16 @@ fn an_update_without_noise_is_refused_by_a_task_of_another_schema() {
         );
     }
     assert_eq!(phone.file.load_history().unwrap().attempts(), []);
+}
+
+#[test]
+fn a_task_whose_floor_is_below_that_of_the_noise_is_refused() {
+    let mut phone = Phone::new();
+    for (min_member_count, is_refused) in [(3_999, true), (4_000, false)] {
+        phone.fixture = build_fixture(&phone.schema, min_member_count);
+        let result = phone.prepare_update(1, &phone.encode_update(0.1));
+        assert_eq!(result.is_err(), is_refused, "{result:?}");
+    }
 }
 
 /// A bound near the norm of the noise would admit a small update more often than a large one.

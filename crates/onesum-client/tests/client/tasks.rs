@@ -280,7 +280,7 @@ async fn a_task_that_a_recovery_has_lost_frees_its_name() {
 #[tokio::test(start_paused = true)]
 async fn an_update_and_a_privacy_budget_count_once_for_all_tasks() {
     let (schema, directory) = (build_schema(1.0), TempDir::new().unwrap());
-    let first = Mock::with_fixture(build_fixture(&schema, 1_000));
+    let first = Mock::with_fixture(build_fixture(&schema, 4_000));
     let deployment = Deployment::new([
         &first,
         &create_task(&first, 1, "de"),

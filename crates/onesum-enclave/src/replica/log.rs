@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use onesum_log::{CertifiedState, Command, Host, RecoveryBase, Response};
 use onesum_protocol::{
     Attestation, Certificate, DESCRIPTOR_LOOKAHEAD, Descriptor, Digest, Genesis, Hashable,
-    LinkKind, Outcome, PublicKey, Release, RoundNumber, Signed, TaskDefinition, TaskId, TaskSpec,
+    LinkKind, Outcome, PublicKey, Release, RoundNumber, Signed, TaskId, TaskSpec,
 };
 
 use super::accumulators::AccumulatorCache;
@@ -304,11 +304,9 @@ impl Host for LogHost<'_> {
         self.record_refusal(task.and_then(|task| check_outcome(task, outcome, release)))
     }
 
-    /// No replica could end a round of any other spec, so the task would never continue.
+    /// A delegate must not weaken what the trust file pins, even together with an aggregator.
     fn check_first_task_spec(&self, spec: &TaskSpec) -> Result<(), String> {
-        let task = &self.tasks.first_task;
-        let definition = TaskDefinition::for_first_task(task.id().0, spec.clone());
-        (task.apply_definition(&definition).map(drop)).map_err(|error| error.to_string())
+        (self.tasks.first_task.check_first_task_spec(spec)).map_err(|error| error.to_string())
     }
 
     /// [`Replica::check_base`] has run before the log.

@@ -8,6 +8,7 @@ use onesum_log::{CommandError, TaskChangeError};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     DESCRIPTOR_LOOKAHEAD, Digest, FIRST_TASK_NAME, Hashable, RoundNumber, TaskRequest, TaskSpec,
+    ValueType,
 };
 use onesum_quorum::testing::{TestReplicas, add_members, create_task};
 use onesum_quorum::{Quorum, QuorumError};
@@ -118,6 +119,54 @@ async fn replicas_refuse_a_spec_that_the_first_task_s_devices_would_refuse() {
         reshape_task(1_002).await.unwrap().spec.min_member_count,
         1_002
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_refuse_a_higher_norm_bound_or_less_noise_for_the_first_task() {
+    let build_noise = |squared_radius| ValueType::NoisyFloats {
+        level: 2,
+        squared_radius,
+        scalar_count: 1,
+        scalar_bound: 1_000,
+    };
+    let integers = |norm_bound| (Some(norm_bound), ValueType::Integers);
+    let noisy = |squared_radius| (None, build_noise(squared_radius));
+    for (pinned, weaker, stronger, setting) in [
+        (
+            integers(1_000),
+            integers(1_001),
+            integers(999),
+            "norm bound",
+        ),
+        (integers(1_000), noisy(4_000), integers(1_000), "norm bound"),
+        (noisy(4_000), noisy(4_002), noisy(3_000), "noise"),
+    ] {
+        let enclave = TestReplicas::with_parameters(|parameters| {
+            (parameters.norm_bound, parameters.value_type) = pinned;
+            (parameters.value_bits, parameters.dimension) = (32, 100);
+            parameters.schema_digest = pinned.0.is_none().then_some(Digest([1; 32]));
+        });
+        let (quorum, task) = (enclave.connect(), &enclave.fixture.trust.task);
+        assert_all_vote(&quorum).await;
+        let policy = enclave.fixture.sign_delegation();
+        quorum.set_policy(&policy).await.unwrap();
+        let reshape_task = async |(norm_bound, value_type)| {
+            let spec = TaskSpec {
+                version: 2,
+                norm_bound,
+                value_type,
+                schema_digest: Some(Digest([2; 32])),
+                ..TaskSpec::from_parameters(FIRST_TASK_NAME, task.parameters())
+            };
+            let task_id = task.id();
+            let request =
+                (enclave.fixture).sign_task_request(TaskRequest::Reshape { task_id, spec });
+            quorum.change_task(&request).await
+        };
+        let error = reshape_task(weaker).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("weaken the {setting}")), "{error}");
+        reshape_task(stronger).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -274,7 +274,9 @@ fn describe_settings(earlier: &InitOptions, source: &SettingsSource) -> String {
         SettingsSource::ClusterMap => "its cluster map".to_owned(),
         SettingsSource::NodeConfig => "an aggregator's config file".to_owned(),
         SettingsSource::DeploymentFile { reason } => {
-            format!("its deployment file, which lacks any later change ({reason})")
+            format!(
+                "its deployment file, which lacks any later change ({reason}). If it has been reshaped, the new task lacks that too; repeat the command once its ledger answers"
+            )
         }
     };
     format!(
