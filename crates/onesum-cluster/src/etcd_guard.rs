@@ -14,14 +14,16 @@ use onesum_policy::PolicyGuard;
 use onesum_protocol::{Document, TrustAnchor};
 use onesum_state::PolicyInbox;
 use onesum_transport::pki::{
-    SerialNumber, build_revocation_list, parse_serial_number, split_certificates,
+    CertificateUsage, SerialNumber, build_revocation_list, parse_serial_number, split_certificates,
 };
 use onesum_transport::{ClientTls, RevokedCertificates};
 use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use zeroize::Zeroizing;
 
+use crate::certificate_records::get_file_stem;
 use crate::process::{spawn_child, stop_child};
 use crate::{ClusterError, files, layout};
 
@@ -64,9 +66,8 @@ pub async fn run_guarded_etcd(
         config = config.replace("cluster-state: new", "cluster-state: existing");
     }
     let member = Member::open(&config, config_path).await?;
-    write_changed_file(CONFIG_FILE, add_policy_files(&config).as_bytes())?;
     tokio::select! {
-        result = member.run_process(program, &shutdown) => result,
+        result = member.run_process(program, &config, &shutdown) => result,
         never = member.receive_policies() => match never {},
         never = member.acknowledge_policies() => match never {},
     }
@@ -125,10 +126,13 @@ impl Member {
     async fn run_process(
         &self,
         program: &Path,
+        config: &str,
         shutdown: &CancellationToken,
     ) -> Result<Option<ExitStatus>, ClusterError> {
         loop {
             let (rules, version) = self.write_rules()?;
+            let config = add_policy_files(&select_certificate_file(config));
+            write_changed_file(CONFIG_FILE, config.as_bytes())?;
             let mut child = start_etcd(program)?;
             self.enforced_version.send_replace(version);
             let stop_timeout = tokio::select! {
@@ -235,6 +239,20 @@ impl Member {
                 false => sleep(CHECK_INTERVAL).await,
             }
         }
+    }
+}
+
+/// Returns `config` with the chain in the key's file, if that has one. The other file is replaced a moment later.
+fn select_certificate_file(config: &str) -> String {
+    let stem = get_file_stem(CertificateUsage::Peer);
+    let key = fs::read_to_string(format!("{stem}.key")).map(Zeroizing::new);
+    let has_chain = key.is_ok_and(|key| split_certificates(&key).next().is_some());
+    match has_chain && config.contains(&format!("key-file: {stem}.key")) {
+        true => config.replace(
+            &format!("cert-file: {stem}.pem"),
+            &format!("cert-file: {stem}.key"),
+        ),
+        false => config.to_owned(),
     }
 }
 

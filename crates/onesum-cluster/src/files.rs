@@ -67,8 +67,8 @@ pub fn read_or_generate_key(path: &Path) -> Result<SigningKey, ClusterError> {
     read_key(path)
 }
 
-/// Replaces `path` atomically: a reader sees the old contents or the new. [`sync_filesystem`]
-/// makes the new contents durable.
+/// Replaces `path` atomically: a reader, also after a power loss, sees the old contents or the new.
+/// [`sync_filesystem`] makes the replacement durable.
 pub(crate) fn write_file(
     path: &Path,
     contents: impl AsRef<[u8]>,
@@ -92,26 +92,22 @@ pub(crate) fn replace_files(
         create_private_directory(directory)?;
         let replace_file = || {
             create_durable_directory(directory)?;
-            let file = write_temporary_file(path, contents, mode)?;
-            file.as_file().sync_all()?;
-            file.replace_destination()?;
+            write_temporary_file(path, contents, mode)?.replace_destination()?;
             sync_directory(directory)
         };
         replace_file().map_err(map_io_error("write", path))
     })
 }
 
-/// Creates `path` atomically, and fails if it exists.
+/// Creates `path` atomically and durably, and fails if it exists.
 pub(crate) fn write_new_file(
     path: &Path,
     contents: impl AsRef<[u8]>,
     mode: Mode,
 ) -> Result<(), ClusterError> {
     write_temporary_file(path, contents.as_ref(), mode)
-        .and_then(|file| {
-            file.as_file().sync_all()?;
-            file.create_destination()
-        })
+        .and_then(TemporaryFile::create_destination)
+        .and_then(|()| sync_directory(get_parent_directory(path)))
         .map_err(|cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => ClusterError::AlreadyExists(path.to_owned()),
             _ => map_io_error("write", path)(cause),
@@ -213,5 +209,7 @@ fn write_temporary_file<'a>(
     // The umask must not apply: nodes that run as other users read the public files.
     (file.as_file()).set_permissions(Permissions::from_mode(mode as u32))?;
     file.as_file().write_all(contents)?;
+    // Another process's sync can make the rename durable at any time.
+    file.as_file().sync_all()?;
     Ok(file)
 }

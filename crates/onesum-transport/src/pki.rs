@@ -6,6 +6,7 @@
 //! A policy revokes a certificate by its serial number. A digest of the certificate would not do, since
 //! its holder can compute a second valid ECDSA signature.
 
+use std::cmp::Reverse;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use onesum_tls::SerialNumber;
@@ -26,6 +27,9 @@ pub const PEER_COMMON_NAME: &str = "onesum peer";
 
 /// Every root has this name, so that a cross certificate is self-issued and counts towards no path length.
 const ROOT_COMMON_NAME: &str = "onesum authority";
+
+/// The most cross certificates on one path. webpki accepts six intermediates, and a joined node's token is one.
+const MAX_PATH_LENGTH: usize = 5;
 
 /// An authority with its private key.
 pub struct Authority {
@@ -110,27 +114,48 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// Has `earlier` certify this root. A peer that trusts only `earlier` then accepts what this root issues.
-    pub fn add_cross_certificate(&mut self, earlier: &Self) -> Result<(), TransportError> {
-        let mut parameters = build_authority_parameters(ROOT_COMMON_NAME);
-        let serial_number =
-            derive_serial_number(&[self.certificate_pem(), earlier.certificate_pem()].concat());
-        parameters.serial_number = Some(serial_number.to_vec().into());
-        parameters.use_authority_key_identifier_extension = true;
-        self.chain_pem += &parameters
-            .signed_by(self.issuer.key(), &earlier.issuer)?
-            .pem();
+    /// Replaces the cross certificates, so that a peer that trusts only one of the `earlier` roots, which may be in
+    /// any order, accepts what this root issues.
+    ///
+    /// Each root certifies its successor, newest first, because OpenSSL and the JDK try only one path. The roots
+    /// beyond `MAX_PATH_LENGTH` certify the path's last key, for the verifiers that try alternatives.
+    pub fn set_earlier_roots(&mut self, earlier: &[Self]) -> Result<(), TransportError> {
+        let count_predecessors = |root: &Self| {
+            let is_predecessor = |other: &&Self| other.is_named_in(&root.chain_pem);
+            earlier.iter().filter(is_predecessor).count()
+        };
+        // In another order, the stolen key of a retired root would be valid under its successor.
+        let mut roots = Vec::from_iter(earlier);
+        roots.sort_by_cached_key(|root| Reverse(count_predecessors(root)));
+        roots.insert(0, self);
+        let mut chain_pem = String::new();
+        for (index, signer) in roots[1..].iter().enumerate() {
+            let subject = roots[index.min(MAX_PATH_LENGTH - 1)];
+            let mut parameters = build_authority_parameters(ROOT_COMMON_NAME);
+            let name = [subject.certificate_pem(), signer.certificate_pem()].concat();
+            parameters.serial_number = Some(derive_serial_number(&name).to_vec().into());
+            parameters.use_authority_key_identifier_extension = true;
+            chain_pem += &(parameters.signed_by(subject.issuer.key(), &signer.issuer)?).pem();
+        }
+        self.chain_pem = chain_pem;
         Ok(())
+    }
+
+    /// Whether several roots certify this one directly, as release 0.5 arranged them.
+    pub fn has_sibling_certificates(&self) -> bool {
+        (split_certificates(&self.chain_pem).nth(1)).is_some_and(|pem| self.is_named_in(&pem))
+    }
+
+    /// Whether a certificate in `pem` has this root's key identifier, as its subject's or its issuer's.
+    fn is_named_in(&self, pem: &str) -> bool {
+        let parameters = build_authority_parameters(ROOT_COMMON_NAME);
+        contains_bytes(pem, &parameters.key_identifier(self.issuer.key()))
     }
 
     /// Whether etcd accepts the certificates of an authority below this root. The roots of releases up to
     /// 0.4.0 have a path length of 0.
     pub fn can_delegate(&self) -> bool {
-        const PATH_LENGTH_ZERO: [u8; 8] = [0x30, 6, 1, 1, 0xff, 2, 1, 0];
-        CertificateDer::from_pem_slice(self.certificate_pem.as_bytes()).is_ok_and(|der| {
-            der.windows(PATH_LENGTH_ZERO.len())
-                .all(|bytes| bytes != PATH_LENGTH_ZERO)
-        })
+        !has_zero_path_length(&self.certificate_pem)
     }
 
     /// Makes `private_key_pem` the authority `name` for `networks`, each of which is a range such as
@@ -311,6 +336,18 @@ pub fn split_certificates(pem: &str) -> impl Iterator<Item = String> {
 pub fn parse_serial_number(pem: &str) -> Result<SerialNumber, TransportError> {
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
     (certificate.as_ref().and_then(read_serial_number)).ok_or(TransportError::InvalidCertificate)
+}
+
+/// Whether the root in `pem` permits no authority below it, as those of releases up to 0.4.0 do.
+pub fn has_zero_path_length(pem: &str) -> bool {
+    const PATH_LENGTH_ZERO: [u8; 8] = [0x30, 6, 1, 1, 0xff, 2, 1, 0];
+    contains_bytes(pem, &PATH_LENGTH_ZERO)
+}
+
+/// Whether the encoding of any certificate in `pem` contains `bytes`.
+fn contains_bytes(pem: &str, bytes: &[u8]) -> bool {
+    (CertificateDer::pem_slice_iter(pem.as_bytes()).flatten())
+        .any(|der| der.windows(bytes.len()).any(|window| window == bytes))
 }
 
 /// Returns the serial number of the certificates of the delegated authority or joined node `name`.

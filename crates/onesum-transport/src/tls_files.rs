@@ -69,8 +69,7 @@ impl TlsFiles {
         }))
     }
 
-    /// Returns the last contents that were valid. A certificate and its key are two files, so a copy in
-    /// progress makes them invalid for a moment.
+    /// Returns the last contents that were valid. A copy in progress can make the files invalid for a moment.
     pub fn get_contents(&self) -> Arc<TlsContents> {
         let mut state = self.state.lock();
         if state.check_time.elapsed() >= CHECK_INTERVAL {
@@ -123,11 +122,14 @@ impl TlsPaths {
                 (RootCertStore::empty().add(authority.clone())).map_err(map_tls_error(path))?;
             }
         }
-        let chain = read_certificates(&self.certificate)?;
-        let key = PrivateKeyDer::from_pem_file(&self.private_key)
-            .map_err(map_pem_error(&self.private_key))?;
-        let identity = CertifiedKey::from_der(chain, key, provider)
-            .map_err(map_tls_error(&self.private_key))?;
+        let read_identity = |chain| {
+            let key = PrivateKeyDer::from_pem_file(&self.private_key)
+                .map_err(map_pem_error(&self.private_key))?;
+            CertifiedKey::from_der(chain, key, provider).map_err(map_tls_error(&self.private_key))
+        };
+        // A key's file has its chain too, so the pair stays usable if only that file was replaced.
+        let identity = read_identity(read_certificates(&self.certificate)?)
+            .or_else(|error| read_identity(read_certificates(&self.private_key).or(Err(error))?))?;
         Ok(TlsContents {
             identity: identity.into(),
             authorities,

@@ -116,7 +116,10 @@ fun buildSslContext(task: TaskInfo, trustsPlatform: Boolean = false): SSLContext
 private class RevocationChecker(private val inner: X509TrustManager, private val revoked: List<BigInteger>) : X509TrustManager by inner {
     override fun checkServerTrusted(chain: Array<X509Certificate>, authType: String) {
         if (chain.any { it.serialNumber in revoked }) throw CertificateException("the server's certificate is revoked")
-        inner.checkServerTrusted(chain, authType)
+        // A chain ends with one certificate from each of the oldest authorities, all for one key. The JDK tries only one path.
+        val path = chain.dropLastWhile { it.publicKey == chain.last().publicKey }.ifEmpty { return inner.checkServerTrusted(chain, authType) }
+        val attempts = chain.drop(path.size).asSequence().map { runCatching { inner.checkServerTrusted((path + it).toTypedArray(), authType) } }
+        (attempts.firstOrNull { it.isSuccess } ?: attempts.first()).getOrThrow()
     }
 }
 

@@ -1,4 +1,4 @@
-//! A Kotlin phone refuses a server certificate that the policy has revoked.
+//! A Kotlin phone refuses a server certificate that the policy has revoked, and follows each TLS rotation.
 
 use std::process::Command;
 use std::time::Duration;
@@ -35,5 +35,33 @@ fn a_revoked_certificate_and_a_wrong_host_name_are_refused() {
     for expected in ["200", "certificate is revoked", "other.test"] {
         let line = app.read_line().unwrap();
         assert!(line.contains(expected), "{line}");
+    }
+}
+
+#[test]
+#[ignore = "needs a JVM; run make test-mobile"]
+fn a_new_phone_with_the_first_trust_file_follows_seven_rotations() {
+    let (directory, schema) = (tempfile::tempdir().unwrap(), build_schema(1));
+    let mut cluster = create_cluster(&directory.path().join("task"), &schema, true);
+    cluster.start_all().unwrap();
+    let ready = cluster.wait_until_ready(Duration::from_secs(120));
+    (tokio::runtime::Runtime::new().unwrap().block_on(ready)).unwrap();
+    let url = String::from(cluster.get_aggregator_urls().remove(0));
+    for rotation_number in 1..=7 {
+        for step in [None, Some("--retire")] {
+            let rotation = Command::new(build_target_path("debug/onesum"))
+                .args(["rotate-tls-authority", "task"].into_iter().chain(step))
+                .current_dir(&directory)
+                .status();
+            assert!(rotation.unwrap().success());
+        }
+        let phone_directory = tempfile::tempdir().unwrap();
+        let config = ParticipantConfig {
+            urls: vec![url.clone()],
+            ..build_config(phone_directory.path(), cluster.get_trust(), &schema)
+        };
+        write_inputs(phone_directory.path(), &config, &[]);
+        let line = Jvm::start("RevocationTest", phone_directory.path(), &[&url]).read_line();
+        assert_eq!(line.as_deref(), Some("200"), "rotation {rotation_number}");
     }
 }
