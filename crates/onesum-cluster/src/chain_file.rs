@@ -66,9 +66,14 @@ pub(crate) fn needs_genesis_pin(directory: &Path) -> Result<bool, ClusterError> 
 }
 
 /// Keeps the chain of `trust`, so that a recovery from an earlier state loses no roster and no policy.
+/// It never replaces a later chain, which a restored ledger may lack.
 pub(crate) fn store_chain(authority_directory: &Path, trust: &Trust) -> Result<(), ClusterError> {
+    let chain = trust.task.to_chain();
+    if read_chain(authority_directory).is_ok_and(|stored| stored.rank() >= chain.rank()) {
+        return Ok(());
+    }
     let paths = [authority_directory.join(layout::CHAIN_FILE)];
-    files::replace_files(&paths, &trust.task.to_chain().to_bytes(), Mode::Public)
+    files::replace_files(&paths, &chain.to_bytes(), Mode::Public)
 }
 
 /// Reads the chain of [`store_chain`], or returns an empty one.

@@ -1,7 +1,7 @@
 //! The enrolment authority: one credential per real device, and the rotation of its key.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, slice};
 
 use onesum_client::DeviceFile;
 use onesum_client::authority::CredentialIssuer;
@@ -98,7 +98,7 @@ impl Enroller {
             "credential",
         );
         files::replace_files(
-            std::slice::from_ref(&path),
+            slice::from_ref(&path),
             &credential.to_bytes(),
             files::Mode::Public,
         )?;
@@ -115,12 +115,18 @@ impl Deployment {
     ) -> Result<(), ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
         let staged_path = (self.authority_directory).join(layout::STAGED_ENROLMENT_KEY_FILE);
-        let new_key = files::read_or_generate_key(&staged_path)?.public_key();
-        let add_key = |roster: &mut Roster| {
-            if !roster.enrolment_keys.contains(&new_key) {
-                roster.enrolment_keys.insert(0, new_key);
-            }
+        let new_key = match staged_path.exists() {
+            true => files::read_key(&staged_path)?,
+            false => SigningKey::generate(),
         };
+        let add_key = |roster: &mut Roster| add_enrolment_key(roster, new_key.public_key());
+        session.plan_roster(add_key).await??;
+        let contents = new_key.to_file_bytes();
+        files::replace_files(
+            slice::from_ref(&staged_path),
+            &contents,
+            files::Mode::Secret,
+        )?;
         self.change_roster(&session, options, add_key).await?;
         let path = self.authority_directory.join(layout::ENROLMENT_KEY_FILE);
         write_device_id_key(&path, &read_device_id_key(&path)?)?;
@@ -133,12 +139,32 @@ impl Deployment {
         &self,
         options: &LinkOptions<'_>,
     ) -> Result<(), ClusterError> {
+        const COMMAND: &str = "rotate-enrolment-key";
         let path = self.authority_directory.join(layout::ENROLMENT_KEY_FILE);
         let kept_key = files::read_key(&path)?.public_key();
         let session = self.connect_replicas(options, &[]).await?;
+        let staged_path = (self.authority_directory).join(layout::STAGED_ENROLMENT_KEY_FILE);
+        if staged_path.exists() {
+            let key = files::read_key(&staged_path)?.public_key();
+            let add_key = |roster: &mut Roster| add_enrolment_key(roster, key);
+            (session.require_no_staged_key(COMMAND, &staged_path, add_key)).await?;
+        }
+        // A restored authority's directory may lack the newest key, and the trust file's has replaced none.
+        let roster = session.plan_roster(|_| ()).await??;
+        if roster.enrolment_keys.first() != Some(&kept_key)
+            || self.trust.task.enrolment_keys().first() == Some(&kept_key)
+        {
+            return Err(ClusterError::FirstStepIncomplete(COMMAND));
+        }
         let retire_keys =
             |roster: &mut Roster| roster.enrolment_keys.retain(|key| *key == kept_key);
         self.change_roster(&session, options, retire_keys).await
+    }
+}
+
+fn add_enrolment_key(roster: &mut Roster, key: PublicKey) {
+    if !roster.enrolment_keys.contains(&key) {
+        roster.enrolment_keys.insert(0, key);
     }
 }
 

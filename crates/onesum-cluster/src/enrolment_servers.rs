@@ -1,8 +1,8 @@
 //! The files of enrolment servers, and the delegation of their key.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, slice};
 
 use onesum_enrolment::{EnrolmentConfig, IssuerKeys};
 use onesum_protocol::{DeviceIdKey, Roster, SigningKey, Trust, generate_secret};
@@ -92,15 +92,14 @@ impl Deployment {
             .transpose()?;
         let session = self.connect_replicas(options, &[]).await?;
         let staged_path = (self.authority_directory).join(layout::STAGED_ISSUER_KEYS_FILE);
-        let keys = self.read_or_stage_keys(&staged_path, validity)?;
-        let (new_key, now) = (keys.to_delegated_key(), get_unix_seconds());
-        let add_key = |roster: &mut Roster| {
-            let delegated_keys = &mut roster.delegated_enrolment_keys;
-            if !delegated_keys.contains(&new_key) {
-                delegated_keys.retain(|one| now < one.expires_at);
-                delegated_keys.insert(0, new_key);
-            }
-        };
+        let keys = self.read_or_generate_keys(&staged_path, validity)?;
+        let add_key = |roster: &mut Roster| add_delegated_key(roster, &keys);
+        session.plan_roster(add_key).await??;
+        files::replace_files(
+            slice::from_ref(&staged_path),
+            &keys.to_file_bytes(),
+            Mode::Secret,
+        )?;
         self.change_roster(&session, options, add_key).await?;
         files::replace_files(&key_paths, &keys.to_file_bytes(), Mode::Secret)?;
         let new_server = (new_server.map(|(spec, node)| {
@@ -122,20 +121,18 @@ impl Deployment {
         &self,
         options: &LinkOptions<'_>,
     ) -> Result<(), ClusterError> {
-        if (self
-            .authority_directory
-            .join(layout::STAGED_ISSUER_KEYS_FILE))
-        .exists()
-        {
-            let reason = "the servers may lack the newest key; first repeat `onesum delegate-enrolment` without --retire";
-            return Err(ClusterError::InvalidOption(reason.to_owned()));
-        }
         let session = self.connect_replicas(options, &[]).await?;
+        let staged_path = (self.authority_directory).join(layout::STAGED_ISSUER_KEYS_FILE);
+        if staged_path.exists() {
+            let keys = IssuerKeys::read(&staged_path)?;
+            let add_key = |roster: &mut Roster| add_delegated_key(roster, &keys);
+            (session.require_no_staged_key("delegate-enrolment", &staged_path, add_key)).await?;
+        }
         let retire_keys = |roster: &mut Roster| roster.delegated_enrolment_keys.truncate(1);
         self.change_roster(&session, options, retire_keys).await
     }
 
-    fn read_or_stage_keys(
+    fn read_or_generate_keys(
         &self,
         path: &Path,
         validity: Duration,
@@ -148,9 +145,19 @@ impl Deployment {
         }
         let id_key =
             read_device_id_key(&self.authority_directory.join(layout::ENROLMENT_KEY_FILE))?;
-        let keys = generate_issuer_keys(&self.trust, id_key, validity);
-        files::replace_files(&[path.to_owned()], &keys.to_file_bytes(), Mode::Secret)?;
-        Ok(keys)
+        Ok(generate_issuer_keys(&self.trust, id_key, validity))
+    }
+}
+
+/// Makes `keys` the newest delegated key in place of the expired ones, unless `roster` has it.
+fn add_delegated_key(roster: &mut Roster, keys: &IssuerKeys) {
+    let (new_key, delegated_keys) = (
+        keys.to_delegated_key(),
+        &mut roster.delegated_enrolment_keys,
+    );
+    if !delegated_keys.contains(&new_key) {
+        delegated_keys.retain(|one| get_unix_seconds() < one.expires_at);
+        delegated_keys.insert(0, new_key);
     }
 }
 

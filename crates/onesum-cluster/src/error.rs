@@ -71,12 +71,22 @@ pub enum ClusterError {
         "enclave replica {0} does not vote with the new binary, so no other was restarted; see its log. To roll back, run this command with the old binary"
     )]
     ActivationTimeout(usize),
-    #[error("the trust file does not list {0}; run this command without --activate first")]
+    #[error(
+        "the trust file or the roster does not list {0}; run this command without --activate first"
+    )]
     NotStaged(String),
     #[error(
         "no new receipt key is staged; if --activate has already run, restart the aggregators and pass --retire; otherwise run this command without --activate first"
     )]
     NoStagedReceiptKey,
+    #[error(
+        "nothing was retired, since the active receipt key is the only one or has a successor; run this command without options, then with --activate, and restart the aggregators first"
+    )]
+    ReceiptKeyNotActivated,
+    #[error(
+        "nothing was retired, since no new key is in use yet; first run `onesum {0}` without --retire"
+    )]
+    FirstStepIncomplete(&'static str),
     #[error("--retire needs a new TLS authority; run this command without --retire first")]
     NoNewTlsAuthority,
     #[error(

@@ -18,7 +18,7 @@ impl Deployment {
         &self,
         options: &LinkOptions<'_>,
     ) -> Result<Vec<PathBuf>, ClusterError> {
-        let session = self.connect_replicas(options, &[]).await?;
+        let mut session = self.connect_replicas(options, &[]).await?;
         let paths = layout::OWNER_KEY_FILES.map(|name| self.authority_directory.join(name));
         let staged_directory = self
             .authority_directory
@@ -32,14 +32,17 @@ impl Deployment {
         }))
         .await?;
         // A policy of the new owners outranks any that the old keys could still sign.
-        let ledger = session.admin.verify_ledger().await?;
-        ledger
-            .change_policy([&new_keys[0], &new_keys[1]], |_| ())
-            .await?;
+        session.set_owner_keys(std::array::from_fn(|index| new_keys[index].clone()));
+        session.change_policy(|_| ()).await?;
         for (path, key) in paths.iter().zip(&new_keys) {
             files::replace_files(slice::from_ref(path), &key.to_file_bytes(), Mode::Secret)?;
         }
-        files::remove_directory(&staged_directory)?;
+        // A repetition that found only some staged keys would keep those, and generate the others.
+        let removed_directory = staged_directory.with_extension("removed");
+        files::remove_directory(&removed_directory)?;
+        fs::rename(&staged_directory, &removed_directory)
+            .map_err(files::map_io_error("rename", &staged_directory))?;
+        files::remove_directory(&removed_directory)?;
         files::sync_filesystem(&self.directory)?;
         Ok(paths.into())
     }

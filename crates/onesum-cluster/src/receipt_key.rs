@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_protocol::{Policy, SigningKey};
+use onesum_protocol::{Policy, PublicKey, SigningKey};
 
 use crate::files::{self, Mode, replace_files};
 use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
@@ -64,10 +64,21 @@ impl Deployment {
 
     /// Makes each task's open round the last in which receipts count of the keys before the active one. Devices then
     /// refuse an aggregator that has not restarted since the activation.
-    pub async fn retire_receipt_keys(&self, options: &LinkOptions<'_>) -> Result<(), ClusterError> {
+    ///
+    /// Returns the active key. Fails unless that has replaced another, and has no successor itself.
+    pub async fn retire_receipt_keys(
+        &self,
+        options: &LinkOptions<'_>,
+    ) -> Result<PublicKey, ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
         let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
         let active_key = files::read_key(&active_path)?.public_key();
+        let mut policy = session.refresh_trust().await?.draft_policy();
+        policy.add_receipt_key(active_key);
+        let is_newest = matches!(&policy.receipt_keys[..], [_, .., last] if last.key == active_key);
+        if !is_newest || self.get_staged_key_path().exists() {
+            return Err(ClusterError::ReceiptKeyNotActivated);
+        }
         let open_rounds = session
             .admin
             .verify_ledger()
@@ -78,7 +89,8 @@ impl Deployment {
             policy.add_receipt_key(active_key);
             policy.retire_receipt_keys(active_key, &open_rounds);
         };
-        session.change_policy(retire_keys).await.map(drop)
+        session.change_policy(retire_keys).await?;
+        Ok(active_key)
     }
 
     fn get_staged_key_path(&self) -> PathBuf {

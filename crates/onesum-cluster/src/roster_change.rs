@@ -9,6 +9,7 @@ use onesum_admin::{Admin, AdminError};
 use onesum_fs::ignore_not_found;
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, Policy, Roster, SigningKey, Trust};
 use onesum_quorum::LinkRequest;
+use onesum_state::StateError;
 
 use crate::chain_file::store_chain;
 use crate::files::{self, Mode};
@@ -84,6 +85,47 @@ impl ReplicaSession {
         store_chain(&self.authority_directory, &trust)?;
         Ok(trust)
     }
+
+    /// Makes `owner_keys` sign each later change.
+    pub fn set_owner_keys(&mut self, owner_keys: [SigningKey; OWNER_THRESHOLD]) {
+        self.owner_keys = owner_keys;
+    }
+
+    /// Returns the trust with the latest chain, and stores that. The aggregators may have completed the change of an
+    /// interrupted command.
+    pub async fn refresh_trust(&self) -> Result<Trust, ClusterError> {
+        self.admin.verify_ledger().await?;
+        let trust = self.admin.read_trust().await?;
+        store_chain(&self.authority_directory, &trust)?;
+        Ok(trust)
+    }
+
+    /// Returns the roster that `edit` makes of the latest one, or why the owners could not sign it.
+    pub async fn plan_roster(
+        &self,
+        edit: impl FnOnce(&mut Roster),
+    ) -> Result<Result<Roster, AdminError>, ClusterError> {
+        let roster = self.refresh_trust().await?.task.roster().cloned();
+        let mut roster = roster.ok_or(StateError::LinkPending)?;
+        edit(&mut roster);
+        Ok((roster.validate().map_err(AdminError::InvalidRoster)).map(|_| roster))
+    }
+
+    /// Fails if the first step of `command` has staged a key at `staged_path`, and can still complete. `add_key` is
+    /// that step's edit. A key for which the roster has no room is in no link, and is deleted.
+    pub async fn require_no_staged_key(
+        &self,
+        command: &'static str,
+        staged_path: &Path,
+        add_key: impl FnOnce(&mut Roster),
+    ) -> Result<(), ClusterError> {
+        match self.plan_roster(add_key).await? {
+            Ok(_) => Err(ClusterError::FirstStepIncomplete(command)),
+            Err(_) => {
+                fs::remove_file(staged_path).map_err(files::map_io_error("remove", staged_path))
+            }
+        }
+    }
 }
 
 impl Deployment {
@@ -110,14 +152,15 @@ impl Deployment {
             }
             admin.complete_link().await?;
         }
-        admin.verify_ledger().await?;
-        Ok(ReplicaSession {
+        let session = ReplicaSession {
             admin,
             owner_keys,
             authority_directory: self.authority_directory.clone(),
             _started: started,
             _connection: connection,
-        })
+        };
+        session.refresh_trust().await?;
+        Ok(session)
     }
 
     /// Returns once the roster is one that `edit` does not change.
@@ -130,7 +173,7 @@ impl Deployment {
         let ledger = session.admin.verify_ledger().await?;
         let signing = ledger.sign_roster_change(session.owner_keys.each_ref(), edit);
         let Some(request) = signing.await? else {
-            return Ok(());
+            return session.refresh_trust().await.map(drop);
         };
         let task = session.admin.read_trust().await?.task;
         let roster = request.to_proposal().roster;

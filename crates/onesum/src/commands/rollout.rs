@@ -43,10 +43,12 @@ pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode
         return report_step(&deployment.activate_receipt_key()?, next_step);
     }
     if arguments.retire {
-        (arguments.roster).run_change(async |deployment, options| {
+        let key = (arguments.roster).run_change(async |deployment, options| {
             deployment.retire_receipt_keys(options).await
         })?;
-        print_line("The earlier keys' receipts count in no round after the open one.")?;
+        print_line(format_args!(
+            "Only the receipt key {key} stays valid. The earlier keys' receipts count in no round after the open one."
+        ))?;
         return Ok(ExitCode::SUCCESS);
     }
     let paths = (arguments.roster)
