@@ -55,10 +55,23 @@ pub async fn enroll_device(
 ) -> Result<DeviceFile, crate::ClientError> {
     use onesum_runtime::run_blocking;
 
+    use crate::Transport;
+
+    // The request has the token, so it must reach no certificate that the device's latest policy has ended.
+    let (first_trust, device_path) = (trust.clone(), path.to_owned());
+    let load_trust = move || match DeviceFile::open(device_path) {
+        Ok(device) => crate::load_latest_trust(&device, &first_trust),
+        // A device without a credential has stored no chain, and `prepare` reports a damaged file.
+        Err(_) => Ok(first_trust),
+    };
+    let trust = run_blocking(load_trust).await?;
     // An app's backend may forward the request, and has a public certificate.
     let transport = crate::HttpTransport::for_downloads(trust.current_tls_authority(), &urls)?;
+    if let Some(policy) = trust.policy() {
+        transport.apply_policy(policy);
+    }
     let servers = crate::Aggregators::new(urls, std::sync::Arc::new(transport), options)?;
-    let (trust, path, key_path) = (trust.clone(), path.to_owned(), path.to_owned());
+    let (path, key_path) = (path.to_owned(), path.to_owned());
     let exchange = run_blocking(move || EnrolmentExchange::prepare(&key_path, &trust, token));
     let exchange = exchange.await?;
     let parse = |status, body: &[u8]| exchange.parse_reply(status, body);

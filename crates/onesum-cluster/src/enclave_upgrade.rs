@@ -18,6 +18,7 @@ use onesum_state::ClusterAccess;
 use onesum_transport::build_client;
 use tokio::time::sleep;
 
+use crate::chain_file::read_chain;
 use crate::files::{Mode, replace_files};
 use crate::host_update::RESTART_TIMEOUT;
 use crate::ledger_connection::POLL_INTERVAL;
@@ -78,7 +79,7 @@ impl Deployment {
         self.require_current_release()?;
         let contents = read_compatible_binary(binary)?;
         let measurement = Digest::hash_bytes(&contents);
-        if !self.trust.measurements.contains(&measurement) {
+        if !self.accepts_measurement(measurement)? {
             return Err(ClusterError::NotStaged(format!(
                 "the measurement of {}",
                 binary.display()
@@ -96,6 +97,15 @@ impl Deployment {
             }
         }
         Ok(paths)
+    }
+
+    /// Whether both the trust file and the latest stored roster list `measurement`. An interrupted retirement
+    /// has changed only the roster.
+    pub(crate) fn accepts_measurement(&self, measurement: Digest) -> Result<bool, ClusterError> {
+        let chain = read_chain(&self.authority_directory)?;
+        let roster = chain.links().last().map(|last| &last.link.proposal.roster);
+        Ok(self.trust.measurements.contains(&measurement)
+            && roster.is_none_or(|roster| roster.measurements.contains(&measurement)))
     }
 
     /// Gives the host of `node` the `trust` that lists a binary, and then that binary. Returns the binary's path.

@@ -90,7 +90,7 @@ impl Deployment {
         options: &LinkOptions<'_>,
     ) -> Result<ReplicaChangeReport, ClusterError> {
         self.require_current_release()?;
-        if !self.trust.measurements.contains(&measure_binary(binary)?) {
+        if !self.accepts_measurement(measure_binary(binary)?)? {
             return Err(ClusterError::InvalidOption(format!(
                 "the roster does not accept {}; pass the binary that the replicas run with --binary",
                 binary.display()

@@ -1,10 +1,12 @@
 //! `onesum revoke-node` and `remove-aggregator`: end the access of a node's certificates.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use onesum_transport::pki::parse_serial_number;
+use onesum_transport::pki::{has_zero_path_length, parse_serial_number, split_certificates};
 use tokio::time::sleep;
+use zeroize::Zeroizing;
 
 use crate::certificate_records::{get_file_stem, list_usages};
 use crate::host::Location;
@@ -38,21 +40,19 @@ impl Deployment {
     ) -> Result<(Option<Role>, PolicyReport), ClusterError> {
         self.require_current_release()?;
         self.read_owner_keys(options.owner_key_files)?;
-        let read_serial_number = |path: &PathBuf| {
-            parse_serial_number(&files::read_text(path)?)
-                .map_err(|error| ClusterError::from_contents(path, error))
-        };
-        let mut serial_numbers: Vec<_> = certificate_paths
-            .iter()
-            .map(read_serial_number)
-            .collect::<Result<_, _>>()?;
+        let (mut given_pems, mut serial_numbers) = (Vec::new(), Vec::new());
+        for path in certificate_paths {
+            let pem = Zeroizing::new(files::read_text(path)?);
+            let serial_number = parse_serial_number(&pem);
+            serial_numbers
+                .push(serial_number.map_err(|error| ClusterError::from_contents(path, error))?);
+            given_pems.push(split_certificates(&pem).collect());
+        }
         let node = name.and_then(|name| self.find_placement(name));
         let joined_serial_number = self.find_joined_serial_number(name.unwrap_or_default())?;
         let (mut role, mut written_paths) = (None, Vec::new());
         if let Some(node) = node {
-            if certificate_paths.is_empty() {
-                self.require_known_certificates(&node)?;
-            }
+            self.require_known_certificates(&node.get_name(), node.role, &given_pems)?;
             role = Some(node.role);
             if node.role == Role::Aggregator {
                 self.remove_aggregator_files(&node.get_name())?;
@@ -77,6 +77,9 @@ impl Deployment {
             role = name
                 .starts_with(&Role::Aggregator.to_string())
                 .then_some(Role::Aggregator);
+            // Every other role has one certificate, as a store does.
+            let usage_role = role.unwrap_or(Role::Store);
+            self.require_known_certificates(name, usage_role, &given_pems)?;
         }
         self.open_certificate_records()
             .add_revoked(serial_numbers)?;
@@ -115,9 +118,7 @@ impl Deployment {
         options: &LinkOptions<'_>,
     ) -> Result<RemovalReport, ClusterError> {
         let node = self.find_placement(name);
-        let known = node
-            .as_ref()
-            .map_or(Ok(()), |node| self.require_known_certificates(node));
+        let known = self.require_known_certificates(name, Role::Aggregator, &[]);
         let host = self.remove_aggregator_files(name)?;
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         while let (Some(node), None) = (&node, &host)
@@ -151,20 +152,33 @@ impl Deployment {
         .cloned()
     }
 
-    fn require_known_certificates(&self, node: &Placement) -> Result<(), ClusterError> {
-        for usage in list_usages(node.role, self.spec.aggregator.tls) {
-            if (self
-                .open_certificate_records()
-                .list_certificates(node, usage)?)
-            .is_empty()
-            {
-                return Err(ClusterError::InvalidOption(format!(
-                    "an earlier release issued the {}.pem of {}; give `onesum revoke-node` a copy of each of its certificates with --certificate, or run `onesum rotate-tls-authority`",
-                    get_file_stem(usage),
-                    node.get_name()
-                )));
-            }
+    /// Fails if the node `name` may have a valid certificate that is neither recorded nor among `given_pems`.
+    ///
+    /// Releases up to 0.4.0 recorded none, and kept no copy of those on separate hosts. A recorded certificate may
+    /// only be the successor of such a one, so this holds until their authority is retired.
+    fn require_known_certificates(
+        &self,
+        name: &str,
+        role: Role,
+        given_pems: &[String],
+    ) -> Result<(), ClusterError> {
+        let authorities = self.list_authority_certificates()?;
+        if !self.spec.topology.has_separate_hosts()
+            || !authorities.iter().any(|pem| has_zero_path_length(pem))
+        {
+            return Ok(());
         }
-        Ok(())
+        // A certificate of a later authority has cross certificates.
+        let earlier_pems = (given_pems.iter()).filter(|pem| split_certificates(pem).count() == 1);
+        let given = BTreeSet::from_iter(earlier_pems.flat_map(|pem| parse_serial_number(pem)));
+        let usages = list_usages(role, self.spec.aggregator.tls);
+        if given.len() >= usages.len() {
+            return Ok(());
+        }
+        let file_names = usages.iter().map(|&usage| get_file_stem(usage));
+        Err(ClusterError::InvalidOption(format!(
+            "an earlier release may have issued the {}.pem of {name}; give `onesum revoke-node` a copy of each from before any rotation with --certificate, or first run `onesum rotate-tls-authority`, and then the same with --retire",
+            Vec::from_iter(file_names).join(".pem and ")
+        )))
     }
 }

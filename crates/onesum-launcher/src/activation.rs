@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::binary::MeasuredBinary;
 use crate::error::map_file_error;
+use crate::proxy::CallQueue;
 use crate::{LauncherConfig, LauncherError};
 
 /// `POST` takes the 32 bytes of the staged binary's measurement. The launcher installs that binary and exits.
@@ -29,17 +30,29 @@ pub fn get_staged_path(binary_path: &Path) -> PathBuf {
 }
 
 /// Returns the route of [`ACTIVATION_PATH`], which cancels `shutdown`.
-pub(crate) fn build_router(config: LauncherConfig, shutdown: CancellationToken) -> Router {
+pub(crate) fn build_router(
+    config: LauncherConfig,
+    queue: CallQueue,
+    shutdown: CancellationToken,
+) -> Router {
     Router::new()
         .route(ACTIVATION_PATH, post(receive_activation))
-        .with_state((Arc::new(config), shutdown))
+        .with_state((Arc::new(config), queue, shutdown))
 }
 
 async fn receive_activation(
-    State((config, shutdown)): State<(Arc<LauncherConfig>, CancellationToken)>,
+    State((config, queue, shutdown)): State<(Arc<LauncherConfig>, CallQueue, CancellationToken)>,
     measurement: Bytes,
 ) -> (StatusCode, String) {
     let refuse = |reason: String| (StatusCode::CONFLICT, reason);
+    let roster = match config.read_trust() {
+        Ok(trust) => queue.fetch_roster(trust.task.deployment_id()).await,
+        Err(error) => return refuse(error.to_string()),
+    };
+    // No retirement reaches the host's trust file, or removes a staged binary.
+    if !roster.is_some_and(|roster| roster.measurements.iter().any(|one| one.0 == *measurement)) {
+        return refuse("the replica's roster does not list that measurement".to_owned());
+    }
     match spawn_blocking(move || install_staged_binary(&config, &measurement)).await {
         Ok(Ok(true)) => {
             tracing::info!("shutting down, since the staged enclave binary is installed");

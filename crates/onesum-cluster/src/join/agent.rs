@@ -2,6 +2,7 @@
 //!
 //! The aggregator is a confined child, which cannot read the token. It is restarted when its settings change.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -13,12 +14,15 @@ use onesum_aggregator::{AggregatorConfig, StagingConfig};
 use onesum_client::{HttpTransport, Transport};
 use onesum_protocol::Document;
 use onesum_storage::Zone;
+use onesum_transport::pki::{SerialNumber, split_certificates};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use url::Url;
 use zeroize::Zeroizing;
 
-use super::{JOIN_PATH, JoinReply, JoinRequest, JoinSettings, JoinToken, SignedGrant};
+use super::{
+    JOIN_PATH, JoinReply, JoinRequest, JoinSettings, JoinToken, KnownRevocations, SignedGrant,
+};
 use crate::enrolment_servers::get_unix_seconds;
 use crate::files::{self, Mode};
 use crate::host_resources::measure_spill_share;
@@ -28,6 +32,7 @@ use crate::{ClusterError, layout, manifest};
 
 const NODE_DIRECTORY: &str = "aggregator";
 const TICKET_FILE: &str = "ticket.bin";
+const REVOCATIONS_FILE: &str = "revocations.bin";
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -120,6 +125,7 @@ impl JoinOptions {
     async fn renew_files(&mut self) -> Result<JoinReply, ClusterError> {
         loop {
             let result = self.request_files().await.and_then(|reply| {
+                self.store_revocations(&reply)?;
                 self.write_node_files(&reply.followed_files)?;
                 files::write_file(
                     &self.directory.join(TICKET_FILE),
@@ -141,9 +147,12 @@ impl JoinOptions {
     /// Asks each aggregator in turn, beginning with the one that answered last.
     async fn request_files(&mut self) -> Result<JoinReply, ClusterError> {
         let token = read_token(&self.token_path)?;
-        let transport = HttpTransport::new(Some(&token.tls_authority), &self.urls)
+        let root = (split_certificates(&token.tls_authority).last()).unwrap_or_default();
+        let transport = HttpTransport::new(Some(&root), &self.urls)
             .map_err(|error| ClusterError::from_contents(&self.token_path, error))?;
-        transport.update_trusted_certificates(None, &token.revoked_certificates);
+        let mut revoked = self.read_revocations(&token.signed.grant.token_name);
+        revoked.extend(&token.revoked_certificates);
+        transport.update_trusted_certificates(None, &Vec::from_iter(revoked));
         let ticket = fs::read(self.directory.join(TICKET_FILE))
             .ok()
             .and_then(|bytes| SignedGrant::from_bytes(&bytes).ok());
@@ -183,6 +192,29 @@ impl JoinOptions {
             || ClusterError::JoinFailed(failures.join("; ")),
             ClusterError::JoinRefused,
         ))
+    }
+
+    /// A new token has every revocation up to its creation, so it starts afresh.
+    fn read_revocations(&self, token_name: &str) -> BTreeSet<SerialNumber> {
+        let bytes = fs::read(self.directory.join(REVOCATIONS_FILE)).unwrap_or_default();
+        (KnownRevocations::from_bytes(&bytes).ok())
+            .filter(|known| known.token_name == token_name)
+            .unwrap_or_default()
+            .serial_numbers
+    }
+
+    fn store_revocations(&self, reply: &JoinReply) -> Result<(), ClusterError> {
+        let token_name = reply.ticket.grant.token_name.clone();
+        let held = self.read_revocations(&token_name);
+        if held.is_superset(&reply.revoked_certificates) {
+            return Ok(());
+        }
+        let known = KnownRevocations {
+            token_name,
+            serial_numbers: &held | &reply.revoked_certificates,
+        };
+        let paths = [self.directory.join(REVOCATIONS_FILE)];
+        files::replace_files(&paths, &known.to_bytes(), Mode::Public)
     }
 
     /// Returns the path of the config file.

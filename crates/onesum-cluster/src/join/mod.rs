@@ -8,6 +8,8 @@ mod agent;
 mod server;
 mod tokens;
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::Document;
 use onesum_transport::pki::SerialNumber;
@@ -73,7 +75,8 @@ fn compute_mac(grant: &Grant, issuer_key_pem: &str) -> blake3::Hash {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct JoinToken {
     signed: SignedGrant,
-    /// With the next field, verifies the aggregator that gets the token.
+    /// Its last root, which has issued the token, verifies the aggregator that gets the token. The earlier ones in
+    /// a token of release 0.5 may have been retired since.
     tls_authority: String,
     revoked_certificates: Vec<SerialNumber>,
 }
@@ -100,6 +103,20 @@ struct JoinReply {
     settings: JoinSettings,
     /// The files that a running aggregator follows, by their paths in its directory.
     followed_files: Vec<(String, Vec<u8>)>,
+    /// Those of the current policy.
+    revoked_certificates: BTreeSet<SerialNumber>,
+}
+
+/// What a node has learned from the replies to one token. It sends no request to these certificates.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct KnownRevocations {
+    token_name: String,
+    serial_numbers: BTreeSet<SerialNumber>,
+}
+
+impl Document for KnownRevocations {
+    const NAME: &'static str = "joined node's revocations";
+    const MAGIC: [u8; 4] = *b"1SJV";
 }
 
 /// What an aggregator reads only at its start.
@@ -114,6 +131,7 @@ struct JoinSettings {
 impl Document for JoinReply {
     const NAME: &'static str = "join reply";
     const MAGIC: [u8; 4] = *b"1SJR";
+    const VERSION: u8 = 2;
 }
 
 fn generate_name_suffix() -> String {

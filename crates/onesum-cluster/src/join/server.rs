@@ -117,6 +117,18 @@ impl JoinServer {
                     TransportError::NameNotPermitted(_) => JoinError::Refused(error.to_string()),
                     error => ClusterError::from(error).into(),
                 })?;
+            // A revoked aggregator has the issuer key, and so can authenticate any grant. Only a root's
+            // signature on the token's certificate shows that the owners have created it.
+            let tls = &self.access.internal_tls;
+            if usage == CertificateUsage::Client
+                && !(tls.accepts_client_chain(&issued.certificate_pem))
+                    .map_err(ClusterError::from)?
+            {
+                return Err(JoinError::Refused(format!(
+                    "token {} has no valid certificate from the TLS authority",
+                    grant.token_name
+                )));
+            }
             followed_files.push((
                 path.to_owned(),
                 (issued.certificate_pem + &issued.private_key_pem).into(),
@@ -135,6 +147,7 @@ impl JoinServer {
             ticket: SignedGrant::sign(ticket, &key),
             settings,
             followed_files,
+            revoked_certificates: self.access.internal_tls.revoked.list_serial_numbers(),
         })
     }
 

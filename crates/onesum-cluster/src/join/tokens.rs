@@ -44,6 +44,8 @@ impl Deployment {
             return reject(
                 "the TLS authority of an earlier release cannot certify a token; run `onesum rotate-tls-authority` first",
             );
+        } else if output.exists() {
+            return Err(ClusterError::AlreadyExists(output.to_owned()));
         }
         let key_path = self.authority_directory.join(layout::JOIN_ISSUER_KEY_FILE);
         let key = match key_path.exists() {
@@ -64,24 +66,23 @@ impl Deployment {
         let records = self.open_certificate_records();
         let token = JoinToken {
             signed: SignedGrant::sign(grant, &key),
-            tls_authority: files::read_text(
-                &self.authority_directory.join(layout::TLS_AUTHORITY_FILE),
-            )?,
+            tls_authority: self.tls_authority.certificate_pem().to_owned(),
             revoked_certificates: Vec::from_iter(records.list_revoked()?),
         };
         records.add_token(derive_serial_number(&name))?;
         files::sync_filesystem(&self.directory)?;
-        files::write_new_file(
-            output,
-            Zeroizing::new(hex::encode(token.to_bytes()) + "\n"),
-            Mode::Secret,
-        )?;
         let mut written_paths = Vec::new();
         if !key_path.exists() {
             written_paths = self.list_node_paths(Role::Aggregator, layout::JOIN_ISSUER_KEY_FILE);
             files::replace_files(&written_paths, key.as_bytes(), Mode::Secret)?;
             files::replace_files(slice::from_ref(&key_path), key.as_bytes(), Mode::Secret)?;
         }
+        // The token is last, so that none exists whose issuer key an interruption has lost.
+        files::write_new_file(
+            output,
+            Zeroizing::new(hex::encode(token.to_bytes()) + "\n"),
+            Mode::Secret,
+        )?;
         Ok((name, written_paths))
     }
 
