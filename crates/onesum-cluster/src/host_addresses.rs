@@ -1,12 +1,13 @@
 //! Applies the addresses from `onesum move-host` to one host's files.
 //!
-//! It changes only keys that hold an address, so the operator's other edits and comments stay.
+//! It changes only keys that hold an address or a zone, so the operator's other edits and comments stay.
 
 use std::path::{Path, PathBuf};
 use std::slice;
 
 use onesum_admin::StoragePlan;
 use onesum_state::ReplicaAddresses;
+use onesum_storage::{Zone, select_archive};
 use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, Item, value};
 use url::Url;
@@ -29,6 +30,8 @@ pub(crate) struct AddressList {
 pub(crate) struct NodeAddress {
     /// Where the other etcd members reach this one.
     pub peer_url: Option<String>,
+    /// The zone that the operator has declared.
+    pub zone: Option<Zone>,
     pub node: Node,
 }
 
@@ -37,6 +40,7 @@ impl NodeAddress {
         let peer_url = (placement.peer_port).map(|port| placement.host.build_url(port, true));
         Ok(Self {
             peer_url: peer_url.transpose()?.as_ref().map(format_url),
+            zone: placement.host.zone.clone(),
             node: spec.describe_node(placement)?,
         })
     }
@@ -114,6 +118,9 @@ impl AddressList {
         if own.node.role == Role::Aggregator {
             edits.push((&["enclave_urls"], list_urls(Role::Enclave)));
             edits.push((&["ledger", "endpoints"], list_urls(Role::Etcd)));
+            if let Some(zone) = &own.zone {
+                config["zone"] = value(&zone.0);
+            }
         }
         for (keys, new_item) in edits {
             let item = (keys.iter()).try_fold(config.as_item_mut(), |item, key| {
@@ -135,6 +142,9 @@ impl AddressList {
             enclave_urls: self.list_urls(Role::Enclave),
         };
         let mut plan: StoragePlan = files::read_toml(&plan_path)?;
+        let list_zones =
+            |plan: &StoragePlan| Vec::from_iter(plan.stores.iter().map(|store| store.zone.clone()));
+        let old_zones = list_zones(&plan);
         for store in &mut plan.stores {
             // A bucket stays where it is.
             if let Some(listed) =
@@ -144,6 +154,14 @@ impl AddressList {
                 let address = listed.node.url.as_str().parse();
                 store.address =
                     address.map_err(|error| ClusterError::from_contents(&plan_path, error))?;
+                store.zone = listed.zone.as_ref().unwrap_or(&store.zone).clone();
+            }
+        }
+        if list_zones(&plan) != old_zones {
+            let archive_count = plan.stores.iter().filter(|store| store.is_archive).count();
+            let archive = select_archive(&list_zones(&plan), archive_count);
+            for (store, is_archive) in plan.stores.iter_mut().zip(archive) {
+                store.is_archive = is_archive;
             }
         }
         let addresses_text = files::format_toml(&addresses_path, &addresses)?;

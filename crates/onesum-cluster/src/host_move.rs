@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use onesum_admin::{Admin, ConfigurationChange, StoreChange};
 use onesum_state::ClusterAccess;
 use onesum_state::retry::RETRY_INTERVAL;
-use onesum_storage::{LedgerConfig, replace_etcd_member, set_etcd_peer_url};
+use onesum_storage::{LedgerConfig, StoreRecord, Zone, replace_etcd_member, set_etcd_peer_url};
 use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
 use url::Url;
@@ -33,7 +33,7 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Deployment {
     /// Moves one host while the others serve. It tells etcd and the cluster map, and waits until the
-    /// host's store answers at the new address. The `zone` and `roles` of `host` are ignored.
+    /// host's store answers at the new address. Without a `zone`, the host keeps its own.
     pub async fn move_host(
         &mut self,
         host: &Host,
@@ -59,7 +59,7 @@ impl Deployment {
             &self.write_move_files(&spec, &moved)?,
         ));
         if let Some(store) = moved.iter().find(|node| node.role == Role::Store) {
-            move_store(&access, store, false).await?;
+            move_store(&access, store, host.zone.clone(), false).await?;
         }
         self.replace_spec(spec)
     }
@@ -85,19 +85,20 @@ impl Deployment {
         let nodes = Vec::from_iter(nodes.into_iter().filter(|node| {
             node.role != Role::Store || map.stores.contains_key(&node.get_store_id())
         }));
+        // The new host of an interrupted call keeps its etcd member and its certificates.
+        let is_started = self.has_started_replacement(&nodes).await?;
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
             let (endpoints, peer_url) =
                 announce_etcd_member(&admin, &mut access, &spec, member).await?;
-            replace_etcd_member(
-                &endpoints,
-                &access.internal_tls,
-                &member.get_name(),
-                &peer_url,
-            )
-            .await?;
+            if !is_started {
+                let name = member.get_name();
+                replace_etcd_member(&endpoints, &access.internal_tls, &name, &peer_url).await?;
+            }
         }
-        (lost.iter()).try_for_each(|node| self.open_certificate_records().revoke_node(node))?;
-        self.write_lost_nodes(&spec, &nodes)?;
+        if !is_started {
+            (lost.iter()).try_for_each(|node| self.open_certificate_records().revoke_node(node))?;
+            self.write_lost_nodes(&spec, &nodes)?;
+        }
         let mut names = vec![name.to_owned()];
         if moved.is_some() {
             names = self.write_address_lists(&spec, &nodes)?;
@@ -107,7 +108,8 @@ impl Deployment {
         for node in &nodes {
             wait_for_node(node, deadline).await;
             if node.role == Role::Store {
-                move_store(&access, node, true).await?;
+                let zone = moved.and_then(|host| host.zone.clone());
+                move_store(&access, node, zone, true).await?;
             }
         }
         self.replace_spec(spec)?;
@@ -137,6 +139,23 @@ impl Deployment {
             true => reject(format!("the deployment has no separate host named {name}")),
             false => Ok(nodes),
         }
+    }
+
+    /// Whether one of `nodes` runs at its new address. Fails unless an earlier call has begun to replace that node.
+    async fn has_started_replacement(&self, nodes: &[Placement]) -> Result<bool, ClusterError> {
+        let records = self.open_certificate_records();
+        for node in nodes {
+            let (name, address) = (node.get_name(), &node.host.address);
+            if !is_listening((address.as_str(), node.port)).await {
+                continue;
+            } else if (records.list_recorded(&name)?).is_disjoint(&records.list_revoked()?) {
+                return Err(ClusterError::InvalidOption(format!(
+                    "the port of {name} is in use at {address}; stop that host and empty its directory first"
+                )));
+            }
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     fn write_lost_nodes(
@@ -173,10 +192,22 @@ impl Deployment {
         files::sync_filesystem(&self.directory)
     }
 
-    /// Writes the files that give stopped or lost `hosts` new addresses, and returns the names of the hosts that
-    /// need them. It reaches no node, so the storage must be formatted and restored afterwards.
+    /// Writes the files that give stopped or lost `hosts` new addresses and zones, and returns the names of the hosts
+    /// that need them. It reaches no node, so the storage must be formatted and restored afterwards.
     pub fn move_stopped_hosts(&mut self, hosts: &[Host]) -> Result<Vec<String>, ClusterError> {
         let (spec, moved) = self.plan_move(hosts)?;
+        // In a hosts file, a host without a zone is a zone of its own.
+        for host in hosts.iter().filter(|host| host.zone.is_none()) {
+            let mut nodes = moved
+                .iter()
+                .filter(|node| node.host.get_name() == host.name);
+            if let Some(zone) = nodes.find_map(|node| node.host.zone.as_ref()) {
+                return Err(ClusterError::InvalidOption(format!(
+                    "host {0} was in zone {zone}, but has no zone in the hosts file; declare the zone of {0}",
+                    host.name
+                )));
+            }
+        }
         let names = self.write_move_files(&spec, &moved)?;
         self.replace_spec(spec)?;
         Ok(names)
@@ -261,7 +292,7 @@ async fn announce_etcd_member(
     spec: &DeploymentSpec,
     member: &Placement,
 ) -> Result<(Vec<Url>, String), ClusterError> {
-    let NodeAddress { node, peer_url } = NodeAddress::describe(spec, member)?;
+    let NodeAddress { node, peer_url, .. } = NodeAddress::describe(spec, member)?;
     let (LedgerConfig::Etcd { endpoints, .. }, Some(peer_url)) = (&mut access.ledger, peer_url)
     else {
         return Err(ClusterError::UnknownNode(node.name));
@@ -289,10 +320,11 @@ async fn wait_for_node(node: &Placement, deadline: Instant) {
     }
 }
 
-/// Enters the address of `store` in the cluster map, once its disk is served there. With `is_formatted`, that disk is new.
+/// Enters the address of `store`, and any new `zone`, in the cluster map, once its disk is served there. With `is_formatted`, that disk is new.
 async fn move_store(
     access: &ClusterAccess,
     store: &Placement,
+    zone: Option<Zone>,
     is_formatted: bool,
 ) -> Result<(), ClusterError> {
     let (address, deadline) = (build_store_address(store)?, Instant::now() + MOVE_TIMEOUT);
@@ -301,11 +333,14 @@ async fn move_store(
         let ledger = admin.verify_ledger().await?;
         let (id, map) = (store.get_store_id(), ledger.fetch_map().await?);
         // A store that `onesum remove-store` has dropped is in no map.
-        if (map.stores.get(&id)).is_some_and(|known| is_formatted || known.address != address) {
+        let has_changed = |known: &StoreRecord| {
+            known.address != address || zone.as_ref().is_some_and(|zone| *zone != known.zone)
+        };
+        if (map.stores.get(&id)).is_some_and(|known| is_formatted || has_changed(known)) {
             let change = StoreChange {
                 address: Some(address.clone()),
+                zone: zone.clone(),
                 is_formatted,
-                ..StoreChange::default()
             };
             ledger.set_store(id, change).await?;
         }

@@ -6,8 +6,9 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, fchown};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Component, Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +35,8 @@ pub(crate) const RESTART_TIMEOUT: Duration = Duration::from_secs(100);
 /// Shorter than the time for which a restarting node's port is closed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESTART_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+const SIGKILL: i32 = rustix::process::Signal::KILL.as_raw();
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct HostUpdate {
@@ -100,25 +103,19 @@ pub fn send_host_update(
     };
     read_entries(&host_directory, Path::new(""), &mut update.entries)
         .map_err(files::map_io_error("read", &host_directory))?;
-    let program = PathBuf::from(command.get_program());
-    let mut child =
-        (command.stdin(Stdio::piped()).spawn()).map_err(|cause| ClusterError::Spawn {
-            program: program.clone(),
-            cause,
-        })?;
-    let writing = child
-        .stdin
-        .take()
-        .map(|mut input| input.write_all(&Zeroizing::new(update.to_bytes())));
-    let status = child
-        .wait()
-        .map_err(files::map_io_error("wait for", &program))?;
+    let document = Zeroizing::new(update.to_bytes());
+    let mut status = run_update_command(&mut command, &document)?;
+    // A node that is process 1 of a container ends `apply-update` by its restart. A repetition sees that restart.
+    if status.signal() == Some(SIGKILL) || status.code() == Some(128 + SIGKILL) {
+        let deadline = Instant::now() + RESTART_TIMEOUT;
+        while !status.success() && Instant::now() < deadline {
+            std::thread::sleep(REPEAT_INTERVAL);
+            status = run_update_command(&mut command, &document)?;
+        }
+    }
     if !status.success() {
         return Err(ClusterError::UpdateFailed(name.to_owned(), status));
     }
-    writing
-        .transpose()
-        .map_err(files::map_io_error("write to", &program))?;
     // A file that another command has written meanwhile stays, with its directories.
     for entry in update.entries.iter().rev() {
         let path = host_directory.join(&entry.path);
@@ -133,6 +130,22 @@ pub fn send_host_update(
     }
     drop(fs::remove_dir(&host_directory));
     files::sync_filesystem(directory)
+}
+
+fn run_update_command(command: &mut Command, document: &[u8]) -> Result<ExitStatus, ClusterError> {
+    let program = PathBuf::from(command.get_program());
+    let mut child =
+        (command.stdin(Stdio::piped()).spawn()).map_err(|cause| ClusterError::Spawn {
+            program: program.clone(),
+            cause,
+        })?;
+    let writing = (child.stdin.take()).map(|mut input| input.write_all(document));
+    let status = child
+        .wait()
+        .map_err(files::map_io_error("wait for", &program))?;
+    (writing.filter(|_| status.success()).transpose())
+        .map_err(files::map_io_error("write to", &program))?;
+    Ok(status)
 }
 
 /// Applies the update `document` to `host_directory`, which it creates for a new host. It adds nodes to the
@@ -208,7 +221,10 @@ pub async fn apply_host_update(
         // The update decides, not what this call has changed: an interrupted one may have written the files.
         let needs_restart = (STARTUP_FILES.into_iter()).any(|name| find_node_file(name).is_some())
             || (node.role == Role::Aggregator && find_file(layout::ADDRESSES_FILE).is_some());
-        if needs_restart && old_nodes.contains(node) && restart_node(&directory, node).await? {
+        if needs_restart
+            && old_nodes.contains(node)
+            && restart_node(&directory, node, Digest::hash_bytes(document)).await?
+        {
             report.restarted_names.push(node.name.clone());
         }
     }
@@ -233,19 +249,41 @@ pub async fn wait_for_restart_request() {
     }
 }
 
-/// Returns `false` if `node` is not running.
-async fn restart_node(directory: &Path, node: &Node) -> Result<bool, ClusterError> {
+/// Returns the start time of process 1, if that is a node with `role`, as in a container.
+fn read_container_start(role: Role) -> Option<u64> {
+    /// The index of `starttime` among the fields after the program's name.
+    const START_TIME_INDEX: usize = 19;
+    let command_line = fs::read_to_string("/proc/1/cmdline").ok()?;
+    (command_line.split('\0').nth(1)).filter(|subcommand| *subcommand == role.to_string())?;
+    let status = fs::read_to_string("/proc/1/stat").ok()?;
+    let mut fields = status.rsplit_once(')')?.1.split_whitespace();
+    fields.nth(START_TIME_INDEX)?.parse().ok()
+}
+
+/// Returns `false` if `node` is not running. The request names the update and the container that got it, so that
+/// the repetition of a call that the restart has killed requests no further one.
+async fn restart_node(
+    directory: &Path,
+    node: &Node,
+    update_digest: Digest,
+) -> Result<bool, ClusterError> {
     let is_running = async || is_listening(&node.listen[..]).await;
-    if !is_running().await {
+    let path = directory.join(layout::RESTART_REQUEST_FILE);
+    let start_time = read_container_start(node.role);
+    let request = format!("{update_digest} {}", start_time.unwrap_or_default());
+    let has_restarted = start_time.is_some()
+        && fs::read_to_string(&path)
+            .is_ok_and(|held| held.starts_with(&update_digest.to_string()) && held != request);
+    let expected_states: &[bool] = if has_restarted {
+        &[true]
+    } else if is_running().await {
+        files::write_file(&path, request, Mode::Public)?;
+        &[false, true]
+    } else {
         return Ok(false);
-    }
-    files::write_file(
-        &directory.join(layout::RESTART_REQUEST_FILE),
-        "",
-        Mode::Public,
-    )?;
+    };
     let deadline = Instant::now() + RESTART_TIMEOUT;
-    for is_expected in [false, true] {
+    for &is_expected in expected_states {
         while is_running().await != is_expected {
             if Instant::now() >= deadline {
                 return Err(ClusterError::RestartTimeout(node.name.clone()));
@@ -319,8 +357,12 @@ fn read_entries(
     relative_directory: &Path,
     entries: &mut Vec<UpdateEntry>,
 ) -> io::Result<()> {
-    for entry in fs::read_dir(root.join(relative_directory))? {
-        let relative_path = relative_directory.join(entry?.file_name());
+    let mut children: Vec<_> =
+        fs::read_dir(root.join(relative_directory))?.collect::<Result<_, _>>()?;
+    // A `.key` file has its chain too, so it must precede its `.pem` file.
+    children.sort_by_key(fs::DirEntry::file_name);
+    for child in children {
+        let relative_path = relative_directory.join(child.file_name());
         let metadata = fs::metadata(root.join(&relative_path))?;
         entries.push(UpdateEntry {
             path: (relative_path

@@ -2,12 +2,14 @@
 
 use std::path::Path;
 
-use onesum_admin::{Admin, AdminError, RestoreOptions, RestoreReport, StoreChange};
-use onesum_storage::ClusterId;
+use onesum_admin::{Admin, AdminError, BackupManifest, RestoreOptions, RestoreReport, StoreChange};
+use onesum_quorum::LinkRequest;
+use onesum_state::ledger::{Head, LedgerTrust};
+use onesum_storage::{ClusterId, ClusterMap, Ledger};
 
 use crate::owners::read_request;
 use crate::storage_plan::build_storage_plan;
-use crate::{ClusterError, Deployment, RecoveryOptions, RecoveryReport, layout};
+use crate::{ClusterError, Deployment, RecoveryOptions, RecoveryReport, Role, layout};
 
 impl Deployment {
     /// Formats the empty storage, restores `backup`, and [recovers](Self::recover). The first restore gives the
@@ -25,8 +27,17 @@ impl Deployment {
             return Err(ClusterError::InvalidOption(reason.to_owned()));
         }
         self.read_owner_keys(&options.owner_key_files)?;
+        let manifest = BackupManifest::read_from(backup, &self.trust.task)?;
+        // `onesum remove-store` does not change the deployment file. A store that is newer than the backup stays.
+        let mut spec = self.spec.clone();
+        spec.topology.nodes.retain(|node| {
+            let id = node.get_store_id();
+            let is_removed =
+                |map: &ClusterMap| id < map.next_store_id && !map.stores.contains_key(&id);
+            node.role != Role::Store || !manifest.map.as_ref().is_some_and(is_removed)
+        });
         let plan = build_storage_plan(
-            &self.spec,
+            &spec,
             &read_request(&self.authority_directory.join(layout::GENESIS_FILE))?,
         )?;
         let addresses = Vec::from_iter(plan.stores.iter().map(|store| store.address.clone()));
@@ -45,8 +56,26 @@ impl Deployment {
             };
             Admin::create(access).await?.restore(options).await
         };
-        restore_backup().await?;
-        let mut report = self.recover(program, options, request_permits).await?;
+        let begun = (self.find_begun_recovery(&*connection.ledger, &manifest)).await?;
+        match restore_backup().await {
+            // The recovery has given the map a cluster id that the stores get only afterwards.
+            Err(AdminError::StoresNotRestored { .. }) if begun.is_some() => {}
+            result => drop(result?),
+        }
+        let admin = Admin::connect(access).await?;
+        let trust = admin.read_trust().await?;
+        let is_complete = !options.is_forced
+            && begun.is_some_and(|request| request.is_in_chain(&trust))
+            && admin.verify_ledger().await.is_ok();
+        let mut report = match is_complete {
+            true => RecoveryReport {
+                task: trust.task,
+                excluded_stores: (admin.read_map().await?.stores.iter())
+                    .map(|(id, store)| (*id, store.address.clone()))
+                    .collect(),
+            },
+            false => self.recover(program, options, request_permits).await?,
+        };
         for (id, address) in
             (report.excluded_stores).extract_if(.., |(_, address)| addresses.contains(address))
         {
@@ -62,5 +91,30 @@ impl Deployment {
                 .await?;
         }
         Ok((report, restore_backup().await?))
+    }
+
+    /// Returns the authority's last recovery, if the ledger has it as a pending or complete link, and was formatted
+    /// after the backup with `manifest`. An earlier call has then finished the first restore.
+    async fn find_begun_recovery(
+        &self,
+        ledger: &dyn Ledger,
+        manifest: &BackupManifest,
+    ) -> Result<Option<LinkRequest>, ClusterError> {
+        let path = self.authority_directory.join(layout::RECOVERY_FILE);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let request = read_request(&path)?;
+        let head = Head::read_required(ledger, &LedgerTrust::new(self.trust.clone())).await?;
+        let list_volumes =
+            |map: &ClusterMap| Vec::from_iter(map.stores.values().map(|store| store.volume_id));
+        let saved_volumes = manifest.map.as_ref().map(list_volumes).unwrap_or_default();
+        let is_rebuilt =
+            (list_volumes(&head.map.value).iter()).all(|id| !saved_volumes.contains(id));
+        let is_later = (manifest.epochs.links().iter())
+            .all(|signed| signed.link.proposal != request.to_proposal());
+        let has_begun =
+            head.links.pending.as_ref() == Some(&request) || request.is_in_chain(&head.trust);
+        Ok((has_begun && is_later && is_rebuilt).then_some(request))
     }
 }

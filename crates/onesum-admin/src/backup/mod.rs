@@ -17,3 +17,13 @@ pub use contents::BackupReport;
 pub use manifest::BackupManifest;
 pub use restore::{RestoreOptions, RestoreReport};
 pub use write::ResultRetention;
+
+impl BackupManifest {
+    /// Reads the manifest of the backup in `directory`, which must belong to `task`.
+    pub fn read_from(
+        directory: &std::path::Path,
+        task: &onesum_protocol::Task,
+    ) -> Result<Self, crate::AdminError> {
+        directory::BackupDirectory::open(directory).read_manifest(task)
+    }
+}

@@ -7,7 +7,10 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
 use anyhow::Context;
-use onesum_cluster::{Deployment, Host, OperatorStep, apply_host_update, send_host_update};
+use onesum_cluster::{
+    Deployment, FailureDomains, Host, OperatorStep, apply_host_update, send_host_update,
+};
+use onesum_storage::Zone;
 use zeroize::Zeroizing;
 
 use super::certificates::print_policy_report;
@@ -45,7 +48,7 @@ pub struct MoveArguments {
     name: Option<String>,
     #[command(flatten)]
     address: AddressArguments,
-    /// Instead of NAME, before a restore: a hosts file with new addresses; the command then reaches no node
+    /// Instead of NAME, before a restore: a hosts file with new addresses and zones; the command then reaches no node
     #[arg(long, value_name = "FILE", conflicts_with = "name")]
     hosts: Option<PathBuf>,
 }
@@ -68,6 +71,9 @@ struct AddressArguments {
     /// The local address to bind [default: ADDRESS if it is an IP address, else 0.0.0.0]
     #[arg(long, value_name = "IP", requires = "address")]
     listen: Option<IpAddr>,
+    /// The zone of the new address [default: unchanged]
+    #[arg(long, requires = "address")]
+    zone: Option<Zone>,
 }
 
 impl AddressArguments {
@@ -76,7 +82,7 @@ impl AddressArguments {
             name: name.to_owned(),
             address: self.address?,
             listen: self.listen,
-            zone: None,
+            zone: self.zone,
             roles: Vec::new(),
         })
     }
@@ -125,6 +131,8 @@ pub fn run_move(arguments: MoveArguments) -> anyhow::Result<ExitCode> {
         runtime::block_on(async { Ok(deployment.move_host(&host, &report_step).await?) })?;
         print_line("If the host has a store, run `onesum repair`.")?;
     }
+    let losses = FailureDomains::read(&arguments.directory)?.describe_losses();
+    losses.into_iter().try_for_each(print_line)?;
     Ok(ExitCode::SUCCESS)
 }
 
