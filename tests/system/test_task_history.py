@@ -13,6 +13,7 @@ from deployment import (
     REPOSITORY,
     TIMEOUT_SECONDS,
     Deployment,
+    PromiseViolation,
     empty_directory,
     find_commands,
     wait_until,
@@ -279,3 +280,41 @@ def test_a_recovery_from_an_older_backup_undoes_no_change_of_a_task(start_deploy
     [raised] = [task for task in tasks if task["name"] == "raised"]
     assert raised["min_member_count"] == 1500
     assert deployment.submit_update("later", 16)[2].round_number == FIRST_RECOVERED_ROUND
+
+
+def test_the_receipt_of_a_task_that_a_recovery_drops_gets_a_public_abort(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_task("german", is_remote=True)
+    client, device, receipt = deployment.submit_update("german")
+    idle_client = deployment.create_client().for_task("german")
+    receipt_path = deployment.root / "receipt"
+    receipt_path.write_bytes(receipt.to_bytes())
+
+    deployment.recover_from_backups(deployment.backup)
+    for checker in client, deployment.create_client():
+        report = checker.check_round(1, receipt=receipt, device=device, timeout=TIMEOUT_SECONDS)
+        assert report.abort_reason == "round_in_gap"
+    with pytest.raises(onesum.TaskRetiredError):
+        idle_client.submit(device, [2] * DIMENSION)
+    check = ["check", 1, "--task", "german", "--receipt", receipt_path]
+    check += ["--state-directory", deployment.root / "state"]
+    assert "gap of a recovery" in deployment.run_client(*check, exit_code=3)
+    deployment.create_task("german")
+    assert "gap of a recovery" in deployment.run_client(*check, exit_code=3)
+    assert deployment.submit_update("german")[2].round_number == FIRST_RECOVERED_ROUND
+
+
+@pytest.mark.known_issue(
+    "If every host is lost, a recovery undoes each change of a task that was made without `DIR` since the last backup. A retired task then takes uploads again.",
+    "Run `onesum backup` after such a change.",
+)
+def test_a_recovery_keeps_the_retirement_by_a_remote_delegate(start_deployment, has_trigger):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.end_task("german", is_remote=has_trigger)
+
+    deployment.recover_from_backups(deployment.backup)
+    if deployment.fetch_json("catalogue/german")["state"] != "ended":
+        raise PromiseViolation("the retired task is active again")

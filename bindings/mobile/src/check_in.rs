@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use onesum_client::{CheckIn, DeviceStore, MAX_SETTLEMENT_TIME, RequestError, Schedule};
+use onesum_client::{
+    CheckIn, DeviceStore, MAX_SETTLEMENT_TIME, RequestError, Schedule, explain_dropped_task,
+};
 use onesum_protocol::api::{CHECK_IN_PATH, build_reservation_path};
 use onesum_protocol::{Document, ModelDigest};
 
@@ -105,6 +107,7 @@ impl Participant {
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(Progress::Step(step));
         }
+        let error = explain_dropped_task(&self.load_trust()?.task, error);
         cursor.record_error(error, retry_after)?;
         Ok(Progress::Step(self.request_schedule(&cursor)))
     }

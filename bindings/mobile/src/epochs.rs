@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use onesum_client::{
-    Evidence, RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
-    verify_epochs_reply, verify_witnessed_outcome_reply,
+    Evidence, RequestError, WitnessStore, find_unlinked_round, join_url, load_latest_trust,
+    plan_chain_search, record_progress, verify_epochs_reply, verify_witnessed_outcome_reply,
 };
 use onesum_protocol::api::{
     EPOCHS_PATH, ErrorCode, MAX_CHAIN_BYTES, WITNESS_PATH, build_outcome_path,
@@ -65,9 +65,32 @@ impl Participant {
             _ if error.suggests_new_spec() && !cursor.has_fetched_specs => {
                 return Ok(Some(self.request_specs(cursor)));
             }
-            _ => return Ok(None),
+            _ => return self.plan_first_task_request(cursor, error),
         };
         Ok(Some(Step::Send { request }))
+    }
+
+    /// Returns the request for the first task's chain, which shows whether a recovery has dropped this task.
+    fn plan_first_task_request(
+        &self,
+        cursor: &mut Cursor,
+        error: &RequestError,
+    ) -> Result<Option<Step>> {
+        if error.code() != Some(ErrorCode::NotFound) || cursor.has_fetched_epochs {
+            return Ok(None);
+        }
+        Ok(
+            plan_chain_search(&self.load_trust()?, error).map(|base_path| {
+                cursor.extra_request = Some(ExtraRequest::Epochs);
+                let url = cursor.select_url(&self.urls, &self.download_urls);
+                let request = HttpRequest {
+                    url: join_url(url, &(base_path + EPOCHS_PATH)),
+                    max_reply_bytes: MAX_CHAIN_BYTES as u64,
+                    ..self.build_request(cursor, EPOCHS_PATH)
+                };
+                Step::Send { request }
+            }),
+        )
     }
 
     pub(crate) fn request_epochs(&self, cursor: &mut Cursor) -> Step {

@@ -98,8 +98,8 @@ pub struct Participant {
     pub(crate) have_caches_failed: bool,
     pub(crate) schema: Option<Arc<Schema>>,
     pub(crate) thread_count: NonZeroUsize,
-    urls: Vec<Url>,
-    download_urls: Vec<Url>,
+    pub(crate) urls: Vec<Url>,
+    pub(crate) download_urls: Vec<Url>,
     pub(crate) enrolment_urls: Vec<Url>,
     /// Saves parsing the history once more in each call. The history itself is never cached.
     /// All tasks that were opened from one value share it.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use onesum_client::{ClientError, DeviceStore, ReplyTime, RequestError};
+use onesum_client::{ClientError, DeviceStore, ReplyTime, RequestError, explain_dropped_task};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 
 use crate::cursor::Cursor;
@@ -128,6 +128,7 @@ impl Participant {
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(step);
         }
+        let error = explain_dropped_task(&self.load_trust()?.task, error);
         cursor.record_error(error, retry_after)?;
         Ok(self.request_round(&cursor))
     }

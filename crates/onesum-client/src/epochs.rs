@@ -7,6 +7,7 @@ use onesum_protocol::{
     Digest, Document, EpochChain, RoundNumber, Task, Trust, VerifiedOutcome, Witness,
 };
 
+use crate::dropped_task::is_dropped;
 use crate::reply::check_status;
 use crate::witness::{is_in_chain, merge_progress, proves_outcome};
 use crate::{RequestError, RollbackError, verify_outcome};
@@ -70,7 +71,7 @@ pub fn verify_epochs_reply(trust: &Trust, status: u16, body: &[u8]) -> Result<Tr
 }
 
 /// Like [`check_status`] for a request about `round`. It believes `round_in_gap` only if `task` has
-/// that gap.
+/// that gap, as it does `not_found` for a task that a recovery has dropped.
 pub fn check_round_status<'a>(
     task: &Task,
     round: RoundNumber,
@@ -80,6 +81,9 @@ pub fn check_round_status<'a>(
     check_status(status, body).map_err(|error| match error.code() {
         Some(ErrorCode::RoundInGap) => Gap::find(task, round)
             .map_or(RequestError::UnprovenGap(round), RequestError::RoundInGap),
+        Some(ErrorCode::NotFound) if is_dropped(task) => {
+            Gap::find(task, round).map_or(error, RequestError::RoundInGap)
+        }
         _ => error,
     })
 }

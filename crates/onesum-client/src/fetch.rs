@@ -112,7 +112,7 @@ impl Client {
     }
 
     /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one, or an
-    /// unknown key.
+    /// unknown key. The receipt of a task that a recovery has dropped gives [`ClientError::RoundInGap`] in any task.
     pub async fn check_receipt(
         &self,
         round: RoundNumber,
@@ -126,7 +126,11 @@ impl Client {
                     .verify(&self.get_latest_trust().list_known_receipt_keys())
                     .is_ok() =>
             {
-                check_receipt(&*self.fetch_epochs().await?, round, receipt).map(drop)
+                let trust = self.fetch_epochs().await?;
+                match Gap::find_dropped(&trust.task, &receipt.statement) {
+                    Some(gap) if gap.round == round => Err(ClientError::RoundInGap(gap)),
+                    _ => check_receipt(&trust, round, receipt).map(drop),
+                }
             }
             Err(ClientError::Receipt(ReceiptError::Signature(
                 SignatureError::UntrustedSigner(_),

@@ -25,6 +25,7 @@
 pub mod authority;
 mod bundle;
 mod device;
+mod dropped_task;
 mod enrolment;
 mod epochs;
 mod error;
@@ -52,6 +53,7 @@ pub use device::{
     PrivacyBudget, Settlement, TaskView, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate,
     Witnesses,
 };
+pub use dropped_task::{explain_dropped_task, plan_chain_search};
 pub use enrolment::EnrolmentExchange;
 pub use epochs::{
     Gap, check_round_status, verify_epochs_reply, verify_outcome_reply,

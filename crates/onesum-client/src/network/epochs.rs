@@ -18,7 +18,7 @@ use crate::epochs::advance_trust;
 use crate::reply::check_status;
 use crate::{
     ClientError, DeviceStore, MAX_CATALOGUE_BYTES, RequestError, RollbackError,
-    load_receipt_header, verify_entry_reply,
+    explain_dropped_task, load_receipt_header, plan_chain_search, verify_entry_reply,
 };
 
 /// The trust file at the latest verified epoch. Clones share it.
@@ -134,6 +134,19 @@ impl Aggregators {
                 Err(cause) => error = cause,
             }
         }
+        if let Some(base_path) = plan_chain_search(&known.trust.get_trust(), &error) {
+            let (urls, timeout) = (
+                self.with_base_path(&base_path),
+                failover.policy.get_reply_timeout(),
+            );
+            let reply = urls.get(url_index, EPOCHS_PATH, &[], timeout).await?;
+            if known.trust.apply_reply(reply.status, &reply.body).is_ok() {
+                match parse() {
+                    Ok(value) => return Ok(value),
+                    Err(cause) => error = cause,
+                }
+            }
+        }
         if error.suggests_new_spec() {
             let path = build_entry_path(&known.trust.get_trust().task.id().to_string());
             let urls = self.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
@@ -147,7 +160,7 @@ impl Aggregators {
         if let RequestError::Rollback(rollback) = &error {
             (self.send_witness(failover, url_index, rollback, &known.witness)).await;
         }
-        Err(error)
+        Err(explain_dropped_task(&known.trust.get_trust().task, error))
     }
 
     /// Returns [`load_receipt_header`] for the operation's device, if it has one.

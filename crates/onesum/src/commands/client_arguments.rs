@@ -76,7 +76,7 @@ impl ClientArguments {
         }
         // A connection cannot outlive its runtime, so the lookup has its own client.
         let finder = select_timeout(&self.connect(display)?, submission_round);
-        let (trust, is_found_by_name) = runtime::block_on_current_thread(async {
+        let lookup = async {
             let latest = finder.for_task(name).await?.get_latest_trust();
             let is_found_by_name = latest.task.id().to_string() != *name;
             if let Some(id) = receipt.map(|receipt| receipt.statement.task_digest)
@@ -89,7 +89,20 @@ impl ClientArguments {
                 let trust = select_task(first.trust(), name, earlier.trust().task.versions());
                 return Ok((trust.context("cannot use the receipt")?, false));
             }
-            Ok((Trust::clone(&latest), is_found_by_name))
+            Ok::<_, anyhow::Error>((Trust::clone(&latest), is_found_by_name))
+        };
+        let (trust, is_found_by_name) = runtime::block_on_current_thread(async {
+            let result = lookup.await;
+            // The catalogue lacks a task that a recovery has dropped, so the first task reports that gap.
+            if let (Err(error), Some(receipt)) = (&result, receipt)
+                && (error.downcast_ref()).and_then(ClientError::code)
+                    == Some(ErrorCode::UnknownTask)
+                && Gap::find_dropped(&finder.fetch_epochs().await?.task, &receipt.statement)
+                    .is_some()
+            {
+                return Ok((first.trust().clone(), false));
+            }
+            result
         })?;
         Ok(first.with_task_trust(trust, is_found_by_name)?)
     }
