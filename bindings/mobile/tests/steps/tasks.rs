@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use onesum_mobile::{
-    DataType, HttpRequest, OnesumError, Participant, Step, TensorSet, UploadStatus,
+    AbortReason, DataType, HttpRequest, OnesumError, Participant, Step, TensorSet, UploadStatus,
 };
 use onesum_protocol::api::{ErrorCode, encode_base64};
 use onesum_protocol::catalogue::{Catalogue, TaskEntry, TaskPhase};
@@ -257,5 +257,34 @@ fn a_credential_of_a_later_enrolment_key_is_installed_without_another_call() {
     assert_eq!(
         app.launch().get_device_id().unwrap(),
         Some(credential.enrolment.device_id.to_string())
+    );
+}
+
+#[test]
+fn only_the_first_tasks_chain_shows_that_a_recovery_has_dropped_a_task() {
+    let app = App::create();
+    let created = app.create_task(1, |spec| spec.schema_digest = None);
+    app.find_task(&created).unwrap();
+    let chain_path = app.fixture.trust.build_base_path().unwrap() + "/epochs";
+    let run_transfer = |mut step: Step, deployment: &Fixture| {
+        while let Step::Send { request } = &step {
+            let reply = match request.url.ends_with(&chain_path) {
+                true => build_reply(200, deployment.trust.task.to_chain().to_bytes()),
+                false => build_problem(ErrorCode::NotFound),
+            };
+            step = app.open_task().handle_reply(&request.id, reply)?;
+        }
+        Ok::<_, OnesumError>(step)
+    };
+    let download = || app.open_task().download_result(ROUND.0, false).unwrap();
+    assert!(run_transfer(download(), &app.fixture).is_err());
+
+    let recovered = app.fixture.recover(None, 1);
+    run_transfer(download(), &recovered).unwrap();
+    let result = app.open_task().verify_result(ROUND.0).unwrap();
+    assert_eq!(result.get_abort_reason(), Some(AbortReason::RoundInGap));
+    assert_error!(
+        run_transfer(app.open_task().find_round(), &recovered),
+        TaskRetired
     );
 }
