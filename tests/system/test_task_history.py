@@ -289,7 +289,7 @@ def test_the_receipt_of_a_task_that_a_recovery_drops_gets_a_public_abort(start_d
     client, device, receipt = deployment.submit_update("german")
     idle_client = deployment.create_client().for_task("german")
     receipt_path = deployment.root / "receipt"
-    receipt_path.write_bytes(receipt.to_bytes())
+    receipt_path.write_bytes(bytes(receipt))
 
     deployment.recover_from_backups(deployment.backup)
     for checker in client, deployment.create_client():
