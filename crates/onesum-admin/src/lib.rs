@@ -35,7 +35,7 @@ pub use configuration::ConfigurationChange;
 pub use error::AdminError;
 pub use format::FormatStatus;
 pub use inspection::ReplicaInspection;
-pub use links::sign_policy;
+pub use links::{sign_policy, sign_roster_change};
 pub use plan::{PlannedStore, StoragePlan};
 pub use recovery_base::OwnerRecords;
 pub use removal::LostResults;

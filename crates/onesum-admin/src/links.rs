@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{OWNER_THRESHOLD, Policy, Roster, SignedPolicy, SigningKey, Trust, Vote};
-use onesum_quorum::LinkRequest;
+use onesum_quorum::{LinkRequest, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, run_transaction};
 use onesum_state::recovery::{complete_pending_link, record_log_state};
@@ -50,18 +50,7 @@ impl VerifiedLedger<'_> {
     ) -> Result<Option<LinkRequest>> {
         let (marks, state) = (&self.marks, self.marks.quorum.fetch_state().await?);
         record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
-        let (current, mut roster) = (&state.state().roster, state.state().roster.clone());
-        edit(&mut roster);
-        if roster == *current {
-            return Ok(None);
-        }
-        roster.validate().map_err(AdminError::InvalidRoster)?;
-        let owners = index_owner_keys(current, owner_keys)?;
-        Ok(Some(LinkRequest::sign_roster_change(
-            state.state(),
-            roster,
-            owners,
-        )))
+        sign_roster_change(&state, owner_keys, edit)
     }
 
     /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
@@ -102,6 +91,23 @@ impl VerifiedLedger<'_> {
         };
         (run_transaction(&*self.marks.ledger, &self.marks.trust, plan_request).await).map(drop)
     }
+}
+
+/// Signs the change to the roster that `edit` makes of that of `state`, unless the two are equal.
+pub fn sign_roster_change(
+    state: &VerifiedState,
+    owner_keys: [&SigningKey; OWNER_THRESHOLD],
+    edit: impl FnOnce(&mut Roster),
+) -> Result<Option<LinkRequest>> {
+    let state = state.state();
+    let mut roster = state.roster.clone();
+    edit(&mut roster);
+    if roster == state.roster {
+        return Ok(None);
+    }
+    roster.validate().map_err(AdminError::InvalidRoster)?;
+    let owners = index_owner_keys(&state.roster, owner_keys)?;
+    Ok(Some(LinkRequest::sign_roster_change(state, roster, owners)))
 }
 
 /// Signs the next policy of `trust`, after `edit`.

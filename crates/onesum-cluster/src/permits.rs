@@ -22,7 +22,7 @@ use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, files, layout};
 
 /// How long the operator has to permit a link on each replica's host.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
+pub(crate) const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Permits the replica with `config_path` to support the link in the file `request_path`, which the
 /// task's owners must have signed. Returns that link's proposal. The replica may be running.

@@ -13,8 +13,8 @@ use crate::{Backend, ClusterError, Node, Role, layout, manifest};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct DeploymentSpec {
-    /// A version below 5 marks the nodes' files as those of a release before 0.5.
-    pub version: layout::FormatVersion<5>,
+    /// A lower version marks the nodes' files as those of an earlier release.
+    pub version: layout::FormatVersion<6>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
 }
@@ -52,6 +52,10 @@ pub(crate) struct StagingLimits {
 }
 
 impl DeploymentSpec {
+    pub fn is_of_release_0_5(&self) -> bool {
+        self.version.get_number() == 5
+    }
+
     /// Returns the directory of an aggregator whose config is in the deployment's `directory`, and
     /// that its host's manifest has not dropped.
     pub fn find_aggregator_directory(

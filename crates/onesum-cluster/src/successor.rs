@@ -40,11 +40,15 @@ struct NodeSettings {
 
 impl InitOptions {
     /// Returns the task's parameters, round settings and enrolment key of the deployment in
-    /// `directory`, which any release may have created. Nodes, ports and memory have their defaults.
+    /// `directory`, which may be of a release before 0.5.0. Nodes, ports and memory have their defaults.
     pub async fn read_from_deployment(
         directory: &Path,
     ) -> Result<(Self, SettingsSource), ClusterError> {
         let deployment = Deployment::open(directory)?;
+        // Only its ledger has its reshapes and settings. Its apps work with this release, so it need not stay behind.
+        if deployment.spec.is_of_release_0_5() {
+            return Err(ClusterError::MigrationRequired(directory.to_owned()));
+        }
         let (trust, initial) = (&deployment.trust, &deployment.spec.aggregator);
         // The operator may have edited a config. Those on separate hosts are out of reach.
         let node_settings: Option<NodeSettings> = (deployment.find_aggregator_directory()?)

@@ -45,7 +45,7 @@ async fn every_earlier_schedule_version_needs_a_migration() {
         .unwrap()
         .value)
         .to_vec();
-    for version in [1, 2, 3, 4, 5, 6, 7, 9] {
+    for version in [1, 2, 3, 4, 5, 6, 7, 8, 10] {
         schedule[4] = version;
         let put = Transaction::new().put(keys::SCHEDULE, schedule.clone());
         let _unconditional = cluster.ledger.commit(put).await.unwrap();
@@ -53,9 +53,9 @@ async fn every_earlier_schedule_version_needs_a_migration() {
             .await
             .unwrap_err()
         {
-            StateError::UnmigratedLedger if version < 6 => {}
+            StateError::UnmigratedLedger if version < 6 || version == 8 => {}
             StateError::UnreleasedLedger if (6..=7).contains(&version) => {}
-            StateError::CorruptRecord { .. } if version > 8 => {}
+            StateError::CorruptRecord { .. } if version > 9 => {}
             error => panic!("version {version}: {error}"),
         }
     }

@@ -4,7 +4,10 @@ use std::io;
 use std::path::PathBuf;
 
 use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
+use onesum_quorum::QuorumError;
 use onesum_storage::StoreId;
+
+const RETURN_TO_0_5: &str = "The ledger is unchanged. Install release 0.5.0 again, give the replicas its binary with its `onesum upgrade-enclave DIR --activate`, and run its `onesum recover`";
 
 /// Why a migration was refused.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +75,22 @@ pub enum MigrationError {
         .0.display()
     )]
     GenesisMissing(PathBuf),
+    #[error(
+        "nothing was changed: the genesis, a recovery or a roster change is unfinished. Start the deployment with release 0.5.0, and repeat any command that was interrupted"
+    )]
+    PendingLink,
+    #[error("nothing was changed: a task is halted; first run `onesum recover` of release 0.5.0")]
+    HaltedTask,
+    #[error(
+        "nothing was changed: release 0.5.0 created or began to migrate this deployment, but has not written its ledger. Finish any `onesum migrate` with that release, restore a lost ledger with it, and start the deployment with it once"
+    )]
+    UnfinishedEarlierStart,
+    #[error("the replicas are behind the ledger, so their disks were reverted. {RETURN_TO_0_5}")]
+    RevertedReplicas,
+    #[error(
+        "the replicas have not added this release's enclave binary to the roster: {0}. Run this command again once a quorum of them can start. Otherwise: {RETURN_TO_0_5}"
+    )]
+    NoQuorum(QuorumError),
     #[error("cannot report the migration's progress: {0}; run this command again")]
     Report(io::Error),
 }

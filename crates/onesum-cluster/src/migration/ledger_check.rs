@@ -1,30 +1,43 @@
 //! Checks that a deployment is stopped, and that its ledger is as recent as its replicas.
 
 use onesum_launcher::{StateSummary, inspect_state};
-use onesum_migrate::{ConversionError, LedgerSnapshot};
+use onesum_migrate::{ConversionError, LedgerOf0_5, LedgerSnapshot};
 use onesum_protocol::Version;
 use onesum_storage::{Ledger, LedgerError};
 use tokio::time::sleep;
 
 use super::{MigrationError, MigrationOptions};
 use crate::readiness::is_listening;
-use crate::{ClusterError, Deployment, Role, files, layout};
+use crate::{ClusterError, Deployment, Role, layout};
 
 impl Deployment {
-    /// Returns the lock that keeps `onesum up` from starting.
-    pub(super) async fn require_stopped_nodes(&self) -> Result<files::FileLock, ClusterError> {
-        let lock = files::lock_host_directory(&self.directory)?;
-        // Nodes under systemd or on other hosts do not hold that lock.
-        for placement in &self.spec.topology.nodes {
+    /// Nodes under systemd or on other hosts do not hold the lock of `onesum up`.
+    pub(super) async fn require_stopped_nodes(&self, role: Role) -> Result<(), ClusterError> {
+        for placement in self.spec.topology.select_nodes(role) {
             let node = self.spec.describe_node(placement)?;
-            if matches!(node.role, Role::Aggregator | Role::Enclave)
-                && is_listening((placement.host.address.as_str(), placement.port)).await
-            {
+            if is_listening((placement.host.address.as_str(), placement.port)).await {
                 let (url, node) = (node.format_url(), node.name);
                 return Err(MigrationError::StillRunning { node, url }.into());
             }
         }
-        Ok(lock)
+        Ok(())
+    }
+
+    /// Returns the ledger unless the deployment is up to date, or from before release 0.5.0.
+    pub(super) async fn read_ledger_of_0_5(
+        &self,
+        ledger: &dyn Ledger,
+    ) -> Result<Option<LedgerOf0_5>, ClusterError> {
+        let found = match LedgerOf0_5::read(ledger).await {
+            Err(ConversionError::Ledger(LedgerError::Missing(_))) => None,
+            result => result?,
+        };
+        match (found, self.spec.is_of_release_0_5()) {
+            (None, true) => Err(MigrationError::UnfinishedEarlierStart.into()),
+            (found, has_earlier_files) => {
+                Ok(found.filter(|ledger| has_earlier_files || !ledger.is_migrated()))
+            }
+        }
     }
 
     /// Returns `None` for an empty ledger.

@@ -1,6 +1,7 @@
 //! `onesum migrate`: upgrades a stopped deployment of an earlier release.
 //!
-//! It makes every check before its first write. It then saves the cluster map, labels the stores, saves the genesis,
+//! [`release_0_5`] has the steps from release 0.5.0. From any release before that, the command
+//! makes every check before its first write. It then saves the cluster map, labels the stores, saves the genesis,
 //! replaces the nodes' files, raises the deployment file's version, and last the ledger's. Until that write, no
 //! aggregator of this release serves; after it, none of an earlier one. A later call repeats whatever is not known
 //! to be done. The aggregators complete the genesis with the replicas at their first start.
@@ -11,6 +12,7 @@ mod aggregators;
 mod error;
 mod genesis;
 mod ledger_check;
+mod release_0_5;
 mod storage;
 mod version_1;
 mod writes;
@@ -25,9 +27,10 @@ use onesum_admin::StoragePlan;
 use onesum_launcher::read_enclave_binary;
 use onesum_migrate::{LedgerSnapshot, StoredProgress};
 use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version, legacy};
+use onesum_quorum::LinkRequest;
 use onesum_storage::{StoreAddress, StoreId, VolumeOpener};
 
-use crate::files::Mode;
+use crate::files::{self, Mode};
 use crate::node_files::write_trust_anchor;
 use crate::storage_plan::apply_pending_format;
 use crate::{ClusterError, Deployment, Role, layout};
@@ -79,7 +82,8 @@ impl Default for MigrationOptions {
 pub struct MigrationReport {
     /// The new trust file.
     pub trust: Trust,
-    /// The rounds that count as aborted. The range may be empty, and ends with the first round of this release.
+    /// The rounds that count as aborted. The range may be empty. If a genesis was signed, it ends with that
+    /// genesis's first round.
     pub gap: Range<RoundNumber>,
     /// The release whose files were replaced.
     pub old_release: Release,
@@ -104,6 +108,8 @@ pub enum Release {
     V0_3,
     /// 0.4.0, whose deployment file has version 4, or 2 or 3 in its earlier builds.
     V0_4,
+    /// 0.5.0, whose deployment file has version 5.
+    V0_5,
     /// This one.
     Current,
 }
@@ -121,9 +127,43 @@ impl Deployment {
         let binary = read_enclave_binary(&program.with_file_name(layout::ENCLAVE_BINARY_FILE))?;
         // Invalid options must fail before etcd is started.
         let requested_task = self.apply_task_options(options)?;
-        let _lock = self.require_stopped_nodes().await?;
+        let _lock = files::lock_host_directory(&self.directory)?;
+        self.require_stopped_nodes(Role::Aggregator).await?;
+        let has_separate_hosts = self.spec.topology.has_separate_hosts();
+        if !has_separate_hosts {
+            self.require_stopped_nodes(Role::Enclave).await?;
+        }
         let aggregators = self.read_aggregator_files()?;
         let connection = self.connect_ledger(program).await?;
+        let writes = &mut WriteReporter {
+            observer: &mut observer,
+            file_count: 0,
+        };
+        if let Some(ledger) = self.read_ledger_of_0_5(&*connection.ledger).await? {
+            if requested_task != self.trust.task
+                || options.has_models.or(self.trust.has_models) != self.trust.has_models
+                || options.abandons_unfinished_rounds
+                || !options.declared_stores.is_empty()
+            {
+                return Err(ClusterError::InvalidOption(
+                    "a migration from release 0.5.0 keeps every task, round and store, so its only option is --owner-key".to_owned(),
+                ));
+            }
+            (self.migrate_from_0_5(program, &binary, connection, &ledger, options, writes)).await?;
+            return Ok(MigrationReport {
+                trust: self.trust,
+                gap: RoundNumber::FIRST..RoundNumber::FIRST,
+                old_release: Release::V0_5,
+                is_up_to_date: false,
+                storage: None,
+                waiting_stores: BTreeMap::new(),
+                absent_configs: Vec::new(),
+            });
+        }
+        // A migration from release 0.5.0 needs these replicas, so an interrupted one leaves them running.
+        if has_separate_hosts {
+            self.require_stopped_nodes(Role::Enclave).await?;
+        }
         let snapshot = self.read_idle_ledger(&*connection.ledger, options).await?;
         let snapshot = snapshot.as_ref();
         let old_release = self.detect_release(snapshot);
@@ -137,6 +177,12 @@ impl Deployment {
             !needs_new_task
                 && (is_file_current || is_migrated || aggregators.has_converted_config())
         });
+        let lacks_binary = |genesis: &LinkRequest| {
+            !(genesis.to_proposal().roster.measurements).contains(&Digest::hash_bytes(&binary))
+        };
+        if !is_file_current && !is_migrated && saved_genesis.as_ref().is_some_and(lacks_binary) {
+            return Err(MigrationError::UnfinishedEarlierStart.into());
+        }
         if is_migrated && saved_genesis.is_none() {
             return Err(MigrationError::GenesisMissing(self.get_genesis_path()).into());
         }
@@ -162,10 +208,6 @@ impl Deployment {
             self.read_first_owner_keys(&options.owner_key_files)?;
         }
 
-        let writes = &mut WriteReporter {
-            observer: &mut observer,
-            file_count: 0,
-        };
         let waiting_stores = match &step {
             StorageStep::Migrate(map) => self.label_stores(map, &opener, writes).await?,
             _ => BTreeMap::new(),

@@ -18,6 +18,10 @@ pub enum MigrationWrite {
     Label(StoreId, StoreAddress),
     /// The copies of the cluster map on the stores.
     MapCopies,
+    /// Every file that the replicas' separate hosts need. The migration now waits for those replicas.
+    ReplicaUpdates,
+    /// The link that adds this release's enclave binary to the roster.
+    Roster,
     /// The ledger's map and version.
     Ledger,
 }

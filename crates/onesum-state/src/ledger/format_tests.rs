@@ -35,7 +35,7 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "schedule record 8: 93bf53ff",
+            "schedule record 9: 93bf53ff",
             "link record 2: 66d6aab3",
             "clock record 5: 523688e3",
             "node record 2: f38a8f71",

@@ -124,10 +124,10 @@ impl Head {
             return Ok(None);
         };
         match schedule.value.get(Schedule::MAGIC.len()) {
-            Some(UNRELEASED_VERSION..Schedule::VERSION) => {
+            Some(UNRELEASED_VERSION..Schedule::VERSION_OF_0_5) => {
                 return Err(StateError::UnreleasedLedger);
             }
-            Some(1..UNRELEASED_VERSION) => return Err(StateError::UnmigratedLedger),
+            Some(1..Schedule::VERSION) => return Err(StateError::UnmigratedLedger),
             _ => {}
         }
         let schedule = Versioned::<Schedule>::decode(schedule)?;

@@ -39,7 +39,12 @@ impl Document for Schedule {
     const MAGIC: [u8; 4] = *b"1SLS";
     /// Every program reads this record before it writes, so this is also the ledger's version. Raise it
     /// whenever the previous release must not use the ledger; only `onesum migrate` accepts an earlier one.
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
+}
+
+impl Schedule {
+    /// The version in release 0.5.0, which has the same layout.
+    pub const VERSION_OF_0_5: u8 = 8;
 }
 
 /// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake

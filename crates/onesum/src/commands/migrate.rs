@@ -68,6 +68,10 @@ fn print_write(directory: &Path, write: &MigrationWrite) -> io::Result<()> {
         MigrationWrite::File(path) => format!("wrote {}", path.display()),
         MigrationWrite::Label(id, address) => format!("labelled {id} at {address}"),
         MigrationWrite::MapCopies => "copied the cluster map to the stores".to_owned(),
+        MigrationWrite::ReplicaUpdates => "Run `onesum update-host` for each replica's host, and then start its replica with this release.\n\
+             This command waits for that, for up to an hour."
+            .to_owned(),
+        MigrationWrite::Roster => "added this release's enclave binary to the roster".to_owned(),
         MigrationWrite::Ledger => "migrated the ledger".to_owned(),
     };
     print_line(line).map_err(io::Error::other)
@@ -117,7 +121,7 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         ))?;
     }
     let task = &report.trust.task;
-    let is_upgrade = report.old_release != Release::Current;
+    let is_upgrade = !matches!(report.old_release, Release::V0_5 | Release::Current);
     if is_upgrade && !report.gap.is_empty() {
         print_line(format_args!(
             "The rounds from {} count as aborted, up to the first of this release.",
@@ -157,6 +161,11 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
                 "{start} Every device needs this release's client, and may keep its trust file."
             )
         }
+        Release::V0_5 => format!(
+            "Start every node. Each task continues in its open round, and devices keep their client and their trust file.\n\
+             Once every replica runs, `onesum upgrade-enclave {} --retire` removes the old binary from the roster.",
+            directory.display()
+        ),
         Release::Current if report.is_up_to_date => format!(
             "{0} is up to date.\n\
              This command does not see separate hosts. If one has the enclave binary of an earlier release, run\n\

@@ -3,11 +3,13 @@
 
 mod crashes;
 mod disagreements;
+mod fixture;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;
 mod release_0_4;
 mod release_0_4_early;
+mod release_0_5;
 mod wide_sums;
 
 use std::collections::BTreeMap;

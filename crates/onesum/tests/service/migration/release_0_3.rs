@@ -142,7 +142,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
     let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
     workspace.expect_success(ABANDON_COMMAND);
-    assert_eq!(read_versions(), (8, 5));
+    assert_eq!(read_versions(), (9, 6));
 
     // As after a crash before the last write, or after the restore of an old snapshot.
     let migrated = hash_files(&workspace);
@@ -153,7 +153,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     for expected in ["Start every node", "up to date"] {
         let output = workspace.expect_success("migrate task");
         assert!(output.contains(expected), "{output}");
-        assert_eq!(read_versions(), (8, 5));
+        assert_eq!(read_versions(), (9, 6));
         assert_eq!(hash_files(&workspace), migrated);
     }
 }
@@ -171,7 +171,7 @@ fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
     expect_refusal(&workspace, "", 1, "do not confirm that round 2");
 }
 
-fn read_ledger_records(workspace: &Workspace) -> BTreeMap<String, Vec<u8>> {
+pub fn read_ledger_records(workspace: &Workspace) -> BTreeMap<String, Vec<u8>> {
     let path = workspace.resolve("task/storage/ledger/ledger.sqlite");
     let connection = rusqlite::Connection::open(path).unwrap();
     let mut query = connection

@@ -1,30 +1,17 @@
 //! Deployments of release 0.4.0.
 
-use std::os::unix::fs::symlink;
-
-use onesum_cluster::PortReservation;
 use onesum_storage::{ClusterMap, StoreId, VolumeOpener};
 use onesum_testing::wait_until_async;
 
-use super::release_0_3::{
-    activate_extracted_ledger, assert_commands_are_refused, start_on_adopted_ledger,
-};
+use super::fixture::Fixture;
+use super::release_0_3::{assert_commands_are_refused, start_on_adopted_ledger};
 use super::release_0_4_early::compute_sum;
 use super::*;
 use crate::harness::{CONFIG_ARGUMENT, FLOOR, empty_directory, find_activate_command};
 use crate::s3::start_minio;
 
-/// An extracted `v6/NAME`, on the ports on which it ran, after release 0.4.0 has published its open round.
-/// The state before that is under `unfinished/`.
-struct Fixture {
-    supervisors: Vec<ChildGuard>,
-    workspace: Workspace,
-    /// The directory of each host. The first has `aggregator-0`.
-    hosts: Vec<String>,
-    _ports: PortReservation,
-}
-
 impl Fixture {
+    /// Extracts `v6/NAME` after release 0.4.0 has published its open round. The state before that is under `unfinished/`.
     fn extract(name: &str) -> Self {
         let workspace = Workspace::new();
         extract_fixture(&format!("v6/{name}"), &workspace.resolve(""));
@@ -37,81 +24,7 @@ impl Fixture {
             fs::rename(finished, current).unwrap();
         }
         save_device_trust(&workspace);
-        let base_port = read_base_port(&workspace.resolve("task"));
-        let mut ports = None;
-        wait_until("the fixture's ports are free", || {
-            ports = PortReservation::acquire_at(base_port);
-            ports.is_some()
-        });
-        let fixture = Self {
-            supervisors: Vec::new(),
-            hosts: match name {
-                "hosts" => ('a'..='h').map(|id| format!("hosts/host-{id}")).collect(),
-                _ => vec!["task".to_owned()],
-            },
-            workspace,
-            _ports: ports.unwrap(),
-        };
-        if fixture.workspace.resolve("saved.db").exists() {
-            fixture.restore_etcd_members();
-        }
-        fixture
-    }
-
-    fn find_node(&self, name: &str) -> Option<String> {
-        let mut paths = self.hosts.iter().map(|host| format!("{host}/{name}"));
-        paths.find(|path| self.workspace.resolve(path).exists())
-    }
-
-    fn restore_etcd_members(&self) {
-        for name in ETCD_MEMBERS {
-            let directory = self.workspace.resolve(self.find_node(name).unwrap());
-            let snapshot = self.workspace.resolve("saved.db");
-            fs::copy(snapshot, directory.with_file_name("saved.db")).unwrap();
-            symlink(directory, self.workspace.resolve(name)).unwrap();
-        }
-        restore_etcd_snapshot(&self.workspace.resolve(""));
-    }
-
-    fn start_hosts(&mut self) {
-        let commands = self.hosts.iter().map(|host| format!("up {host}"));
-        self.supervisors = commands
-            .map(|one| spawn_command(&self.workspace, &one))
-            .collect();
-    }
-
-    /// Starts a deployment on SQLite.
-    fn start_on_copied_ledger(&mut self) {
-        self.start_hosts();
-        activate_extracted_ledger(&self.workspace, CONFIG_ARGUMENT);
-    }
-
-    fn wait_for_hosts(&self) {
-        for host in &self.hosts {
-            let path = self.workspace.resolve(host).join("processes.json");
-            wait_until("the host is ready", || path.exists());
-        }
-    }
-
-    fn format_operator_command(&self, command: &str) -> String {
-        format!(
-            "{command} --config {}/aggregator-0/config.toml",
-            self.hosts[0]
-        )
-    }
-
-    #[track_caller]
-    fn run_operator_command(&self, command: &str) -> String {
-        (self.workspace).expect_success(&self.format_operator_command(command))
-    }
-
-    #[track_caller]
-    fn run_client_command(&self, command: &str) {
-        let manifest = (self.workspace).read_text(&format!("{}/nodes.toml", self.hosts[0]));
-        let manifest: toml::Table = manifest.parse().unwrap();
-        let url = manifest["node"][0]["url"].as_str().unwrap();
-        (self.workspace)
-            .expect_success(&format!("{command} --trust device-trust.toml --url {url}"));
+        Self::open(workspace)
     }
 
     /// Checks the stored data up to `last_round`, and finishes the next round with one member.
