@@ -98,9 +98,12 @@ pub(crate) struct Cursor {
     /// Whether every earlier send of the upload was refused as `revoked`, so none can still be accepted.
     #[serde(default)]
     pub(crate) is_first_request: bool,
-    /// The value of [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    /// The refusals as `overloaded`.
     #[serde(default)]
     pub(crate) overload_count: u32,
+    /// The sends that got `unavailable`. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    #[serde(default)]
+    pub(crate) unavailable_count: u32,
     /// The most bytes that can have been sent since the longest prefix grew.
     #[serde(default)]
     pub(crate) spent_bytes: u64,
@@ -171,6 +174,7 @@ impl Cursor {
             rollback: None,
             is_first_request: false,
             overload_count: 0,
+            unavailable_count: 0,
             spent_bytes: 0,
             last_send: None,
             is_admission_probe: false,

@@ -370,6 +370,9 @@ impl Participant {
                 if error.code() == Some(ErrorCode::Overloaded) {
                     cursor.record_overloaded_upload();
                 }
+                if error.code() == Some(ErrorCode::Unavailable) && !was_lookup {
+                    cursor.unavailable_count = cursor.unavailable_count.saturating_add(1);
+                }
                 cursor.record_failure(error, retry_after)?;
             }
             Err(ClientError::Reply(error)) => {
@@ -476,9 +479,13 @@ impl Participant {
             round: ticket.round,
             is_lookup: offset.is_none(),
         };
-        let headers = ticket.build_headers(offset.unwrap_or(0)).into_iter().chain(
-            (cursor.overload_count > 0).then(|| (ROUTE_HEADER, cursor.overload_count.to_string())),
-        );
+        let route = cursor
+            .overload_count
+            .saturating_add(cursor.unavailable_count);
+        let headers = ticket
+            .build_headers(offset.unwrap_or(0))
+            .into_iter()
+            .chain((route > 0).then(|| (ROUTE_HEADER, route.to_string())));
         HttpRequest {
             idle_timeout: (offset.is_none() && cursor.is_at_prefix_holder)
                 .then_some(PREFIX_LOOKUP_TIMEOUT),

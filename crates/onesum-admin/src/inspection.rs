@@ -1,6 +1,6 @@
 //! What the replicas hold before `onesum recover` ends their epoch.
 
-use onesum_quorum::{ReplicaError, ReplicaRecords, VerifiedState};
+use onesum_quorum::{LinkRequest, RecoveryBase, ReplicaError, ReplicaRecords, VerifiedState};
 use onesum_state::ledger::Links;
 
 /// The result of [`Admin::inspect_replicas`](crate::Admin::inspect_replicas).
@@ -25,6 +25,29 @@ impl ReplicaInspection {
     /// Returns the replicas' latest state.
     pub fn find_latest_state(&self) -> Option<&VerifiedState> {
         select_latest((self.list_records()).filter_map(|(_, records)| records.state.as_ref()))
+    }
+
+    /// Whether a replica that must sign the recovery `request` holds a later state than its base, and so refuses it.
+    pub fn has_outdated_base(&self, request: &LinkRequest) -> bool {
+        let LinkRequest::Recovery {
+            base:
+                RecoveryBase::State {
+                    certified,
+                    absent_indexes,
+                    ..
+                },
+            recovery_count,
+            ..
+        } = request
+        else {
+            return false;
+        };
+        (self.list_records())
+            .filter(|(index, _)| !absent_indexes.contains(index))
+            .filter_map(|(_, records)| Some(records.state.as_ref()?.state()))
+            .any(|state| {
+                state.recovery_count < *recovery_count && state.is_later_than(&certified.state)
+            })
     }
 
     /// Returns the records of a replica in the latest epoch, if that follows the epoch of `links`.

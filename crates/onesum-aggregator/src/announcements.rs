@@ -26,6 +26,13 @@ pub(crate) struct AnnouncedRound {
     announcement: Announcement,
 }
 
+impl AnnouncedRound {
+    /// Whether it is certified under the last link of `head`. A device takes any other for a rollback.
+    pub fn has_last_link(&self, head: &Head) -> bool {
+        Some(self.announcement.certificate.link_digest) == head.trust.task.link_digest()
+    }
+}
+
 /// The announcements of rounds without an outcome.
 pub(crate) struct Announcements {
     trust: LedgerTrust,

@@ -16,7 +16,7 @@ use onesum_quorum::{BatchSource, Quorum, RoundMembers, SourceError, StoredBatch}
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{build_repair_directory, locate_batch_file};
 use onesum_state::ledger::{AcceptedCommit, LedgerView, ProcessId};
-use onesum_storage::{BlobError, CheckpointStore};
+use onesum_storage::{BlobError, CheckpointStore, CommitStatus, Ledger};
 
 use crate::error::Result;
 
@@ -41,6 +41,7 @@ pub(crate) fn encode_batch_file<'a>(batches: impl Iterator<Item = &'a StoredBatc
 
 pub(crate) struct BatchStore {
     pub store: CheckpointStore,
+    pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
 }
 
@@ -68,6 +69,14 @@ impl BatchSource for BatchStore {
             members: Arc::clone(log.members()),
         });
         Ok(rounds.collect())
+    }
+
+    async fn fence_batches(&self) -> Result<(), SourceError> {
+        let fence = self.view.wait_for(|_| true).await.build_repair_fence();
+        match self.ledger.commit(fence).await.map_err(describe_error)? {
+            CommitStatus::Applied(_) => Ok(()),
+            CommitStatus::Conflict => Err(describe_error("the round closed during the fence")),
+        }
     }
 
     async fn load_batches(

@@ -74,6 +74,12 @@ pub(crate) enum Unready {
     WrongLabel(StoreId),
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
+    #[error("the aggregator has yet to find the open round's checkpoints in the current stores")]
+    StoresUnchecked,
+    #[error(
+        "the stores have lost a checkpoint of the open round; bring back a store that holds it or, if it is lost for good, run `onesum close` and `onesum abort`"
+    )]
+    CheckpointLost,
     #[error(
         "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it and restart the aggregator"
     )]

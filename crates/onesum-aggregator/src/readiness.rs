@@ -8,7 +8,7 @@ use onesum_quorum::ReplicaError;
 use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
-use crate::commit::CommitProgress;
+use crate::commit::{CheckpointHealth, CommitProgress};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::StoreProbe;
 use crate::replica_probe::{ReplicaProbe, ReplicaReport};
@@ -28,6 +28,7 @@ pub(crate) struct Readiness {
     pub lifecycle: Arc<Lifecycle>,
     pub view: Arc<LedgerView>,
     pub commit_progress: Arc<CommitProgress>,
+    pub checkpoint_health: Arc<CheckpointHealth>,
     pub store_probe: Arc<StoreProbe>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub announcements: Arc<Announcements>,
@@ -146,11 +147,14 @@ impl Readiness {
         if head.is_after_end(head.find_presented_round()) {
             return Err(Unready::Retired);
         }
-        (self
-            .announcements
-            .get(head.find_presented_round())
-            .map(drop))
-        .ok_or(Unready::NotAnnounced)
+        self.checkpoint_health.check_open_round(&self.view, &head)?;
+        let round = head.find_presented_round();
+        let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
+        // An earlier round is presented only for confirmations.
+        if round == head.open_round() && !replicas.can_certify(&announced.round) {
+            return Err(Unready::ReplicasUnreachable);
+        }
+        (announced.has_last_link(&head).then_some(())).ok_or(Unready::NotAnnounced)
     }
 
     fn get_current_head(&self) -> Result<Arc<Head>, Unready> {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use onesum_protocol::api::{Membership, ReplicaStatus};
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
@@ -127,6 +127,12 @@ impl ReplicaReport {
     /// Whether a quorum of the replicas of the ledger's chain has answered.
     pub fn has_quorum(&self) -> bool {
         self.is_bound && self.count_working_replicas() >= self.quorum_size
+    }
+
+    /// Whether enough replicas with seeds of `round` work. A round from before a growth has only four.
+    pub fn can_certify(&self, round: &Round) -> bool {
+        let signers = self.states.iter().take(round.seed_count().into());
+        signers.flatten().count() >= round.quorum_size()
     }
 
     /// The number of replicas that a quorum can omit.

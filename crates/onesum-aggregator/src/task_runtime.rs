@@ -19,7 +19,8 @@ use crate::batches::{BatchStore, Feeder};
 use crate::catalogue::{CatalogueFollower, CatalogueRequests};
 use crate::check_in::CheckIns;
 use crate::commit::{
-    CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts, Watermarks,
+    CheckpointHealth, CheckpointMonitor, CommitProgress, CommitQueue, Committer, CoveragePublisher,
+    Pacing, Receipts, Watermarks,
 };
 use crate::confirmation::StateConfirmer;
 use crate::error::Result;
@@ -61,6 +62,7 @@ pub(crate) struct TaskRuntime {
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
     pub commit_progress: Arc<CommitProgress>,
+    checkpoint_health: Arc<CheckpointHealth>,
     pub watermarks: Arc<Watermarks>,
     pub archive: Arc<Archive>,
     timer: Arc<RoundTimer>,
@@ -105,6 +107,7 @@ impl TaskRuntime {
             losses: Arc::default(),
             commit_queue: Arc::default(),
             commit_progress: Arc::default(),
+            checkpoint_health: Arc::default(),
             watermarks: Arc::new(Watermarks::new(
                 task.trust.clone(),
                 receipt_key.clone(),
@@ -441,6 +444,7 @@ impl TaskRuntime {
             self.build_feeder().run(),
             self.build_maintenance().run(),
             self.build_publisher().run(),
+            self.build_checkpoint_monitor().run(),
             reconciler.run(),
             confirmer.run(),
             self.follow_shared_records(),
@@ -466,6 +470,7 @@ impl TaskRuntime {
             lifecycle: self.lifecycle.clone(),
             view: self.view.clone(),
             commit_progress: self.commit_progress.clone(),
+            checkpoint_health: self.checkpoint_health.clone(),
             store_probe: self.node.store_probe.clone(),
             replica_probe: self.replica_probe.clone(),
             announcements: self.announcements.clone(),
@@ -592,7 +597,6 @@ impl TaskRuntime {
     pub fn build_committer(&self) -> Committer {
         Committer {
             process: self.process,
-            task: self.task.trust.task.clone(),
             pacing: self.build_pacing(),
             ledger: self.task.ledger.clone(),
             checkpoints: self.checkpoints.clone(),
@@ -618,6 +622,17 @@ impl TaskRuntime {
             view: self.view.clone(),
             watermarks: self.watermarks.clone(),
             jitter: self.node.jitter.clone(),
+            failures: self.task.failures.clone(),
+        }
+    }
+
+    fn build_checkpoint_monitor(&self) -> CheckpointMonitor {
+        CheckpointMonitor {
+            process: self.process,
+            ledger: self.task.ledger.clone(),
+            store: self.checkpoints.clone(),
+            view: self.view.clone(),
+            health: self.checkpoint_health.clone(),
             failures: self.task.failures.clone(),
         }
     }
@@ -657,6 +672,7 @@ impl TaskRuntime {
 
     fn build_batch_store(&self) -> Arc<BatchStore> {
         Arc::new(BatchStore {
+            ledger: self.task.ledger.clone(),
             store: self.checkpoints.clone(),
             view: self.view.clone(),
         })

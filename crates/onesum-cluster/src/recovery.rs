@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_admin::{Admin, OwnerRecords};
-use onesum_protocol::Task;
+use onesum_admin::{Admin, OwnerRecords, ReplicaInspection};
+use onesum_protocol::{OWNER_THRESHOLD, SigningKey, Task};
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
@@ -33,7 +33,11 @@ use crate::task_history::read_task_histories;
 use crate::{ClusterError, Deployment, Role, layout};
 
 const HALT_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const BASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const HALT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Only the decisions that were in progress outlast the first request, so the second normally succeeds.
+const MAX_REQUEST_COUNT: usize = 4;
 
 /// The choices of a recovery.
 #[derive(Clone, Debug, Default)]
@@ -56,6 +60,13 @@ pub struct RecoveryReport {
     /// The stores that still have the old cluster id, because they are outside the deployment's
     /// directory, on a mount of their own, or failed. Each joins through `onesum set-store`.
     pub excluded_stores: Vec<(StoreId, StoreAddress)>,
+}
+
+/// Returns once a replica refuses `request` for good, because it holds a later state.
+async fn wait_for_outdated_base(admin: &Admin, request: &LinkRequest) {
+    while !(admin.inspect_replicas().await).is_ok_and(|found| found.has_outdated_base(request)) {
+        tokio::time::sleep(BASE_POLL_INTERVAL).await;
+    }
 }
 
 impl Deployment {
@@ -88,17 +99,62 @@ impl Deployment {
         {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
-        let inspection = (self.inspect_replicas(&admin, access, &started, absent_indexes)).await?;
+        let mut inspection =
+            (self.inspect_replicas(&admin, access, &started, absent_indexes)).await?;
         if !options.is_forced && admin.compare_with_replicas(&inspection).await?.is_some() {
             return Err(ClusterError::RestoreRequired("this deployment".into()));
         }
         let path = self.authority_directory.join(layout::RECOVERY_FILE);
+        // Running aggregators go on deciding until the ledger has a request, which outdates its base.
+        let (mut attempt_count, mut request_permits) = (0, Some(request_permits));
+        loop {
+            attempt_count += 1;
+            let request = self.request_recovery(&admin, access, options, &owner_keys, &inspection);
+            let (request, excluded_stores) = request.await?;
+            let request_once = |path: &Path| {
+                if let Some(request_permits) = request_permits.take() {
+                    request_permits(path);
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                () = wait_for_outdated_base(&admin, &request), if attempt_count < MAX_REQUEST_COUNT => None,
+                result = self.complete_link(&admin, &request, &path, request_once) => Some(result?),
+            };
+            if let Some(result) = result {
+                let trust =
+                    result.map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
+                return Ok(RecoveryReport {
+                    task: trust.task,
+                    excluded_stores,
+                });
+            }
+            tracing::warn!(
+                "the replicas have decided more since the inspection, so a new request replaces {}; separate hosts must permit that one",
+                path.display()
+            );
+            inspection = (self.inspect_replicas(&admin, access, &started, absent_indexes)).await?;
+        }
+    }
+
+    /// Signs a recovery that continues `inspection`, and leaves it in the ledger. Also returns the result of
+    /// [`Self::begin_recovery`].
+    async fn request_recovery(
+        &self,
+        admin: &Admin,
+        access: &ClusterAccess,
+        options: &RecoveryOptions,
+        owner_keys: &[SigningKey; OWNER_THRESHOLD],
+        inspection: &ReplicaInspection,
+    ) -> Result<(LinkRequest, Vec<(StoreId, StoreAddress)>), ClusterError> {
+        let absent_indexes = &options.absent_indexes;
+        let path = self.authority_directory.join(layout::RECOVERY_FILE);
         let open_local = |address: &_| self.open_own_volume(access, address).ok().flatten();
         let lost_ids = &options.lost_store_ids;
-        let search = admin.find_later_map(&inspection, absent_indexes, lost_ids, &open_local);
+        let search = admin.find_later_map(inspection, absent_indexes, lost_ids, &open_local);
         let later_map = search.await?;
         let search = admin.read_stored_states(
-            &inspection,
+            inspection,
             absent_indexes,
             lost_ids,
             &open_local,
@@ -117,7 +173,7 @@ impl Deployment {
         let permitted_count = self.read_permitted_count();
         let request = loop {
             let signing =
-                admin.sign_recovery(owner_keys.each_ref(), &records, &inspection, absent_indexes);
+                admin.sign_recovery(owner_keys.each_ref(), &records, inspection, absent_indexes);
             let request = signing.await?;
             // A host can remember an attempt that a restored ledger and authority lack.
             if Some(request.to_proposal().recovery_count) > permitted_count {
@@ -132,15 +188,8 @@ impl Deployment {
             admin.restore_task_records(history).await?;
         }
         let excluded_stores =
-            (self.begin_recovery(&admin, access, &request, later_map.as_ref())).await?;
-        let trust = (self
-            .complete_link(&admin, &request, &path, request_permits)
-            .await?)
-            .map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
-        Ok(RecoveryReport {
-            task: trust.task,
-            excluded_stores,
-        })
+            (self.begin_recovery(admin, access, &request, later_map.as_ref())).await?;
+        Ok((request, excluded_stores))
     }
 
     /// Gives the ledger `request`, and the stores in the deployment's directory the new cluster id.

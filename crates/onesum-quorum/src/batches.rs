@@ -70,6 +70,9 @@ pub trait BatchSource: Send + Sync {
     /// Lists every round that has members and no outcome, in ascending order.
     async fn list_rounds(&self) -> Result<Vec<RoundMembers>, SourceError>;
 
+    /// Returns once no batch that was certified before this call can be added to a round.
+    async fn fence_batches(&self) -> Result<(), SourceError>;
+
     /// Returns consecutive batches that hold at least `members`, after the index of their first member.
     async fn load_batches(
         &self,

@@ -73,6 +73,8 @@ struct CheckedMembers {
     sets: BTreeMap<RoundNumber, MemberSet>,
     /// The rounds for which it had no memory, with the member count at which each is offered again.
     deferred_rounds: BTreeMap<RoundNumber, u32>,
+    /// The ballot key of the last process whose join a [`BatchSource::fence_batches`] has followed.
+    fenced_key: Option<PublicKey>,
 }
 
 impl Quorum {
@@ -214,7 +216,16 @@ impl Quorum {
         checked.ballot_key = ballot_key;
         (checked.deferred_rounds).retain(|&round, _| round >= task.next_round);
 
+        // A batch that its predecessor certified must be in the lists below, or never be added.
+        let repaired_key =
+            ballot_key.filter(|&key| needs_repair && state.state().has_member(replica_index, key));
         let mut result = Ok(());
+        if repaired_key.is_some() && repaired_key != checked.fenced_key {
+            match source.fence_batches().await {
+                Ok(()) => checked.fenced_key = repaired_key,
+                Err(error) => result = Err(error.into()),
+            }
+        }
         for round in source.list_rounds().await? {
             let has_seeds = (state.state().find_descriptor(self.0.task_id, round.round))
                 .is_none_or(|descriptor| replica_index < descriptor.seed_count);
@@ -248,7 +259,7 @@ impl Quorum {
             }
         }
         result?;
-        if let Some(ballot_key) = ballot_key.filter(|_| needs_repair) {
+        if let Some(ballot_key) = repaired_key {
             (self.send_request(
                 replica_index,
                 Request::ConfirmRepair {

@@ -346,6 +346,14 @@ fn prepare_large_upload() -> (App, HttpRequest) {
 }
 
 #[test]
+fn unavailable_changes_the_route() {
+    let (app, upload) = prepare_large_upload();
+    let lookup = expect_request(app.reply(&upload, build_problem(ErrorCode::Unavailable)));
+    let upload = expect_request(app.reply(&lookup, report_prefix(0)));
+    assert_eq!(upload.headers[ROUTE_HEADER], "1");
+}
+
+#[test]
 fn overloaded_changes_the_route_and_costs_one_byte_after_the_first_body() {
     let (app, mut upload) = prepare_large_upload();
     let body = read_body(&upload);

@@ -8,7 +8,7 @@ use onesum_state::ledger::{
     Batch, BatchStatus, Head, LedgerView, ProcessId, Revocations, RoundLog,
 };
 use onesum_state::retry::FailureLog;
-use onesum_storage::{CommitStatus, Ledger, Transaction};
+use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
@@ -20,6 +20,8 @@ pub(super) enum AppendResult {
     Void,
     /// These devices are revoked, so nothing was appended.
     Revoked(BTreeSet<DeviceId>),
+    /// A replica has joined since the batch was certified, so nothing was appended.
+    Fenced,
     /// The round closed. The batch may have been appended first, so its blobs must stay.
     Closed,
 }
@@ -43,10 +45,13 @@ impl Appender<'_> {
     ///
     /// The condition on the map orders the append with each change of the stores: either `repair_blobs`
     /// has seen the change, or the command that made it finds the blobs in the log.
+    /// The condition on `repair_fence` does the same for a replica's join: either the signers of the
+    /// batch were running after the join, or the repair finds the batch in the log.
     pub async fn append_batch<F: Future<Output = Result<()>>>(
         &self,
         log: &RoundLog,
         batch: &Batch,
+        repair_fence: Option<Version>,
         repair_blobs: impl Fn() -> F,
     ) -> Result<AppendResult> {
         let Some(head) = (self.view.head()).filter(|head| head.open_round() == log.round()) else {
@@ -79,7 +84,8 @@ impl Appender<'_> {
                             return Ok(Some(result));
                         }
                     }
-                    (self.try_append(log, batch_index, transaction.clone(), &head)).await
+                    (self.try_append(log, batch_index, transaction.clone(), repair_fence, &head))
+                        .await
                 };
                 match attempt.await {
                     Ok(Some(result)) => return Ok(result),
@@ -111,10 +117,12 @@ impl Appender<'_> {
         log: &RoundLog,
         batch_index: u32,
         transaction: Transaction,
+        repair_fence: Option<Version>,
         checked_head: &Head,
     ) -> Result<Option<AppendResult>> {
         let transaction = checked_head.require_same_map(transaction);
         let transaction = Revocations::require_fence(transaction, checked_head.revocation_fence);
+        let transaction = Head::require_repair_fence(transaction, repair_fence);
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
         let status = self.ledger.commit(transaction).await?;
         let mut head = self.view.wait_for_commit(status).await?;
@@ -124,6 +132,7 @@ impl Appender<'_> {
         match self.find_result(log, batch_index) {
             Some(result) => Ok(Some(result)),
             None if head.open_round() > log.round() => Ok(Some(AppendResult::Closed)),
+            None if head.repair_fence != repair_fence => Ok(Some(AppendResult::Fenced)),
             None if head.revocation_fence != checked_head.revocation_fence => Ok(None),
             None if head.map.version != checked_head.map.version => Ok(None),
             None => Err(StateError::LedgerRewound.into()),

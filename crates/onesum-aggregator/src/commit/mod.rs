@@ -4,6 +4,7 @@ mod appender;
 mod certifier;
 mod committer;
 mod generation;
+mod lost_checkpoints;
 mod pacing;
 mod persister;
 mod progress;
@@ -15,6 +16,7 @@ mod selector;
 mod watermarks;
 
 pub(crate) use committer::Committer;
+pub(crate) use lost_checkpoints::{CheckpointHealth, CheckpointMonitor};
 pub(crate) use pacing::Pacing;
 pub(crate) use progress::CommitProgress;
 pub(crate) use publisher::CoveragePublisher;

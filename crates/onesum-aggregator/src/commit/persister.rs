@@ -54,7 +54,11 @@ impl Persister<'_> {
     ) -> Result<()> {
         let mut started_at = Instant::now();
         loop {
-            let mut commit = selector.wait_for_commit(started_at).await;
+            let mut commit = tokio::select! {
+                biased;
+                commit = selector.wait_for_commit(started_at) => commit,
+                never = self.running_sum.keep_checkpoint(self.appender.view) => match never {},
+            };
             started_at = commit.started_at;
             if let Some(appended) = self.persist_commit(&mut commit).await?
                 && appended_batches.send(appended).await.is_err()
@@ -98,7 +102,8 @@ impl Persister<'_> {
                 None => Ok(()),
             }
         };
-        let append = (self.appender).append_batch(&commit.log, &record, repair_blobs);
+        let append =
+            (self.appender).append_batch(&commit.log, &record, commit.repair_fence, repair_blobs);
         let (result, read_delay) = self.measure_read_delay(append).await;
         self.pacing.record_append(entry_count, read_delay);
         tracing::debug!(
@@ -113,7 +118,7 @@ impl Persister<'_> {
         if let AppendResult::Revoked(device_ids) = &result {
             let is_revoked = |upload: &QueuedUpload| device_ids.contains(&upload.device_id());
             self.remove_uploads(commit, is_revoked, QueuedUpload::settle);
-        } else {
+        } else if !matches!(result, AppendResult::Fenced) {
             for upload in commit.refused.drain(..) {
                 let reason = <&str>::from(upload.content);
                 (self.metrics.refused_uploads.with_label_values(&[reason])).inc();
@@ -124,7 +129,7 @@ impl Persister<'_> {
             (AppendResult::Accepted, Some(sum)) => {
                 return self.commit_sum(commit, sum).await.map(Some);
             }
-            (AppendResult::Void | AppendResult::Revoked(_), Some(sum)) => {
+            (AppendResult::Void | AppendResult::Revoked(_) | AppendResult::Fenced, Some(sum)) => {
                 self.record_conflict(entry_count);
                 self.running_sum.discard_checkpoint(sum);
             }

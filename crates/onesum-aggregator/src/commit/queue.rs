@@ -11,6 +11,7 @@ use onesum_crypto::StagedBody;
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{DeviceId, Entry, RoundNumber, UploadPrefix};
 use onesum_quorum::StoredBatch;
+use onesum_storage::Version;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -68,6 +69,8 @@ impl<T> QueuedUpload<T> {
 /// The uploads of one batch certificate, in its order. They become members together or not at all.
 pub(super) struct CertifiedUploads {
     pub batch: StoredBatch,
+    /// The ledger's repair fence before the certification. After another, the signers may have been replaced.
+    pub repair_fence: Option<Version>,
     pub uploads: Vec<QueuedUpload>,
 }
 

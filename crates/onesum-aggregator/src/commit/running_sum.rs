@@ -3,6 +3,7 @@
 //! Invariant: `committed` is the sum of exactly the bodies in this process's batches in the log.
 //! A batch is added to a working copy, which is rebuilt from `committed` if the batch is void.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use onesum_crypto::{MaskedSum, RoundParameters};
 use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{build_batch_directory, build_checkpoint_directory};
-use onesum_state::ledger::{BatchFile, Checkpoint, ProcessId};
+use onesum_state::ledger::{BatchFile, Checkpoint, LedgerView, ProcessId};
 use onesum_storage::{BlobBuffer, CheckpointStore, WrittenCheckpoint};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use super::lost_checkpoints::CHECK_INTERVAL;
 use super::queue::CertifiedUploads;
 use crate::error::{AggregatorError, Result};
 
@@ -193,6 +195,24 @@ impl RunningSum {
             return Ok(());
         }
         self.repair_blobs(sum).await
+    }
+
+    /// Writes the committed checkpoint again whenever the stores lose it while its round is open.
+    pub async fn keep_checkpoint(&self, view: &LedgerView) -> Infallible {
+        loop {
+            let map_version = view.wait_for(|_| true).await.map.version;
+            let map_change = view.wait_for(|head| head.map.version != map_version);
+            let _ = timeout(CHECK_INTERVAL, map_change).await;
+            if let Some(sum) = self
+                .committed
+                .as_ref()
+                .filter(|_| view.is_round_open(self.round))
+                && self.store.has_copy(&sum.written.location).await == Ok(false)
+            {
+                let content = sum.buffer.share_bytes();
+                let _repeated_after_interval = self.rewrite_blob(&sum.written, content).await;
+            }
+        }
     }
 
     async fn rewrite_blob(&self, written: &WrittenCheckpoint, content: Bytes) -> Result<()> {

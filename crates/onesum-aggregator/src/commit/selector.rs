@@ -6,6 +6,7 @@ use std::sync::Arc;
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{DeviceId, Round, RoundNumber};
 use onesum_state::ledger::{LedgerView, RoundLog};
+use onesum_storage::Version;
 use tokio::time::{Instant, sleep_until};
 
 use super::pacing::Pacing;
@@ -17,6 +18,8 @@ pub(super) struct Commit {
     pub log: Arc<RoundLog>,
     pub round: Round,
     pub started_at: Instant,
+    /// That of each batch in `certified`.
+    pub repair_fence: Option<Version>,
     pub certified: Vec<CertifiedUploads>,
     pub refused: Vec<QueuedUpload<RefusalReason>>,
 }
@@ -93,6 +96,7 @@ impl Selector<'_> {
         };
         let (mut certified, mut refused, mut deferred) = (Vec::new(), Vec::new(), Vec::new());
         let (mut device_ids, mut free_count) = (HashSet::<DeviceId>::new(), log.count_free_slots());
+        let repair_fence = self.view.head().and_then(|head| head.repair_fence);
         for decision in decisions {
             match decision {
                 Decision::Refused(upload) if log.is_settled(upload.device_id()) => upload.settle(),
@@ -101,7 +105,7 @@ impl Selector<'_> {
                 }
                 Decision::Refused(_) => deferred.push(decision),
                 Decision::Certified(batch) => {
-                    let Some(batch) = self.keep_if_admissible(&log, batch) else {
+                    let Some(batch) = self.keep_if_admissible(&log, repair_fence, batch) else {
                         continue;
                     };
                     let list_ids = || batch.uploads.iter().map(QueuedUpload::device_id);
@@ -122,15 +126,18 @@ impl Selector<'_> {
             log,
             round,
             started_at: Instant::now(),
+            repair_fence,
             certified,
             refused,
         })
     }
 
-    /// Returns `batch` if `log` can take all of it. Otherwise its remaining uploads need a new certificate.
+    /// Returns `batch` if `log` can take all of it, and it was certified after `repair_fence`. Otherwise its
+    /// remaining uploads need a new certificate.
     fn keep_if_admissible(
         &self,
         log: &RoundLog,
+        repair_fence: Option<Version>,
         batch: CertifiedUploads,
     ) -> Option<CertifiedUploads> {
         let batch = (self.queue).remove_uploads(
@@ -138,7 +145,7 @@ impl Selector<'_> {
             |upload| log.is_settled(upload.device_id()),
             QueuedUpload::settle,
         )?;
-        if batch.uploads.len() <= log.count_free_slots() {
+        if batch.uploads.len() <= log.count_free_slots() && batch.repair_fence == repair_fence {
             return Some(batch);
         }
         self.queue.requeue_uploads(batch.uploads);

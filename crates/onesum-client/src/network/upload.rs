@@ -359,8 +359,11 @@ impl Uploader<'_> {
         let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
         let code =
             (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
-        if code == Some(ErrorCode::Overloaded) {
+        // A load balancer keeps an aggregator at which only this task is unready.
+        if matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)) {
             self.routes[url_index] += 1;
+        }
+        if code == Some(ErrorCode::Overloaded) {
             let now = self.failover.measure_time();
             self.failover.policy.record_overloaded_upload(now);
         } else {

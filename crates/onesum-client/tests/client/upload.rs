@@ -360,6 +360,19 @@ async fn only_a_refusal_changes_the_route_through_a_load_balancer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_aggregator_that_is_unavailable_is_left_through_a_load_balancer() {
+    let scenario = Scenario::new();
+    let mock = &scenario.mock;
+    mock.inject_times("PUT", 2, Fault::Reject(ErrorCode::Unavailable, Some(1)));
+    scenario.time_upload(1).await;
+    let requests = mock.list_requests("PUT");
+    let routes: Vec<_> = (requests.iter())
+        .map(|request| Some(request.headers.get("onesum-route")?.to_str().unwrap()))
+        .collect();
+    assert_eq!(routes, [None, Some("1"), Some("2")]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failing_proxy_gets_a_bounded_number_of_bodies() {
     let scenario = Scenario::new();
     let failure = Fault::AnswerAfter {

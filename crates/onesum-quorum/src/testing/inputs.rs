@@ -59,6 +59,11 @@ impl BatchSource for MemoryBatches {
         Ok(self.rounds.lock().iter().map(to_members).collect())
     }
 
+    /// Its user adds each batch directly after the certification.
+    async fn fence_batches(&self) -> Result<(), SourceError> {
+        Ok(())
+    }
+
     async fn load_batches(
         &self,
         round: RoundNumber,

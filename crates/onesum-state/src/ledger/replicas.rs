@@ -1,9 +1,9 @@
-//! The wait for evidence that the replicas' disks were not reverted.
+//! The wait for evidence that the replicas' disks were not reverted, and the fence that follows a join.
 
 use std::collections::BTreeSet;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber};
-use onesum_storage::{Ledger, Transaction};
+use onesum_storage::{Ledger, Transaction, Version};
 
 use super::head::{Head, require_unchanged};
 use super::keys;
@@ -14,6 +14,20 @@ use crate::error::Result;
 const NONCE_CONTEXT: &str = "onesum v4 confirmation nonce";
 
 impl Head {
+    /// Builds the transaction that fails the append of every batch whose certification has begun.
+    pub fn build_repair_fence(&self) -> Transaction {
+        self.require_open_round()
+            .put(keys::REPAIR_FENCE, Vec::new())
+    }
+
+    /// Extends `transaction` to fail unless [`Self::repair_fence`] is `version`.
+    pub fn require_repair_fence(transaction: Transaction, version: Option<Version>) -> Transaction {
+        match version {
+            Some(version) => transaction.require_version(keys::REPAIR_FENCE, version),
+            None => transaction.require_absent(keys::REPAIR_FENCE),
+        }
+    }
+
     /// Builds the transaction that replaces or deletes the unconfirmed start, unless that has changed.
     /// It also deletes the devices' confirmations.
     pub fn build_unconfirmed_start(&self, start: Option<&UnconfirmedStart>) -> Transaction {

@@ -201,6 +201,15 @@ impl RoundLog {
         self.state.lock().covered_extent
     }
 
+    /// Returns the ledger version of the copy's last record.
+    pub fn get_last_version(&self) -> Option<Version> {
+        self.state
+            .lock()
+            .records
+            .last()
+            .map(|(_, version)| *version)
+    }
+
     /// Counts the members that the round can still take.
     pub fn count_free_slots(&self) -> usize {
         self.max_clients.saturating_sub(self.count_members()) as usize

@@ -16,9 +16,10 @@ use onesum_fs::{create_durable_directory, ignore_not_found};
 
 use super::label::read_label;
 use super::root::Root;
+use super::shortage::{check_free_space, record_failed_write};
 use crate::VolumeLabel;
 use crate::blob::buffer::BLOCK_SIZE;
-use crate::blob::name::validate_directory;
+use crate::blob::name::{HEALTH_DIRECTORY, validate_directory};
 use crate::blob::{BackendError, BlobName, MAX_BLOB_SIZE};
 use crate::volume::check_label;
 
@@ -29,10 +30,11 @@ pub struct BlobFiles {
 }
 
 impl BlobFiles {
-    /// Durably stores what `write_content` writes as `name`, or leaves nothing if that fails.
+    /// Durably stores the `size` bytes that `write_content` writes as `name`, or leaves nothing if that fails.
     pub fn write_blob(
         &self,
         name: &BlobName,
+        size: usize,
         write_content: impl FnOnce(&File) -> Result<(), BackendError>,
     ) -> Result<(), BackendError> {
         // A labelled directory exists since it was formatted. An unlabelled one is a command's own.
@@ -46,7 +48,16 @@ impl BlobFiles {
             Ok(staging.persist(&get_path(name))?)
         };
         let result = self.run_checked(|root| {
-            write_file(root).inspect_err(|_| root.remove_empty_directories(directory))
+            let is_health_check = name.directory == HEALTH_DIRECTORY;
+            if is_health_check {
+                check_free_space(root)?;
+            }
+            write_file(root).inspect_err(|error| {
+                root.remove_empty_directories(directory);
+                if !is_health_check && *error != BackendError::Corrupt {
+                    let _health_check_fails_too = record_failed_write(root, size);
+                }
+            })
         });
         result?.ok_or_else(|| self.describe_replacement())
     }

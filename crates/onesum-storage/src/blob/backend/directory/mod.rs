@@ -4,6 +4,7 @@ mod direct_io;
 mod files;
 mod label;
 mod root;
+mod shortage;
 mod streaming;
 
 use std::ops::Range;
@@ -143,7 +144,9 @@ impl Backend for DirectoryBackend {
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         let name = name.clone();
         self.run_call(move |files| {
-            files.write_blob(&name, |file| Ok(write_content(file, &content)?))
+            files.write_blob(&name, content.len(), |file| {
+                Ok(write_content(file, &content)?)
+            })
         })
         .await
     }

@@ -53,6 +53,12 @@ impl Root {
         Ok(rustix::fs::openat(&self.0, path, READ_FLAGS, Mode::empty())?.into())
     }
 
+    /// Returns the bytes that an unprivileged user can still write.
+    pub fn measure_free_space(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.0)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
     pub fn read_status(&self, path: &Path) -> io::Result<Stat> {
         Ok(rustix::fs::statat(&self.0, path, AtFlags::empty())?)
     }

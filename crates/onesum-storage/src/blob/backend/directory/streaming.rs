@@ -41,7 +41,7 @@ impl DirectoryBackend {
         let files = self.files.clone();
         let writer = spawn_blocking(move || {
             let _permit = permit;
-            files.write_blob(&name, |file| {
+            files.write_blob(&name, size, |file| {
                 let mut hasher = blake3::Hasher::new();
                 while let Some((buffer, length)) = full_receiver.blocking_recv() {
                     hasher.update(&buffer[..length]);
