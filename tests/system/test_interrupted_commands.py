@@ -103,3 +103,14 @@ def test_a_full_roster_blocks_no_retirement(create_deployment, has_leftover):
     deployment.abort_round()
     with pytest.raises(onesum.CredentialError):
         deployment.create_client().submit(device, [1] * 8)
+
+
+def test_a_revocation_replaces_the_key_of_an_interrupted_activation(create_deployment):
+    deployment = create_deployment(deployment_type=SupervisedDeployment).start_service()
+    rotation = ["rotate-receipt-key", deployment.directory]
+    deployment.run(*rotation)
+    assert run_traced(deployment, [*rotation, "--activate"], kill_index=2) == -9
+    stolen_key = (deployment.directory / "aggregator-0/receipt.key").read_bytes()
+    assert stolen_key == (deployment.directory / "authority/receipt.staged.key").read_bytes()
+    deployment.run("revoke-node", deployment.directory, "aggregator-0")
+    assert (deployment.directory / "aggregator-1/receipt.key").read_bytes() != stolen_key

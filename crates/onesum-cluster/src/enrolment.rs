@@ -1,18 +1,22 @@
 //! The enrolment authority: one credential per real device, and the rotation of its key.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, slice};
 
 use onesum_client::DeviceFile;
 use onesum_client::authority::CredentialIssuer;
 use onesum_protocol::{
-    Credential, Device, DeviceId, DeviceIdKey, Document, PublicKey, Roster, SigningKey,
+    Credential, DelegatedKey, Device, DeviceId, DeviceIdKey, Document, PublicKey, Roster,
+    SigningKey,
 };
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use crate::chain_file::needs_genesis_pin;
 use crate::deployment::find_authority_directory;
+use crate::enrolment_servers::get_unix_seconds;
+use crate::owners::read_request;
 use crate::roster_change::RosterChangeFile;
 use crate::{ClusterError, Deployment, LinkOptions, files, layout, secrets};
 
@@ -160,6 +164,45 @@ impl Deployment {
             |roster: &mut Roster| roster.enrolment_keys.retain(|key| *key == kept_key);
         self.change_roster(&session, options, retire_keys).await
     }
+}
+
+/// Gives the genesis `roster` the other keys whose credentials are valid in the deployment in `earlier_directory`,
+/// if the two share an enrolment key. A genesis has one such key, so any other becomes a delegated key for `validity`.
+pub(crate) fn inherit_issuer_keys(
+    roster: &mut Roster,
+    earlier_directory: &Path,
+    validity: Duration,
+) -> Result<(), ClusterError> {
+    // The earlier deployment need not run, so the last roster that it has proposed stands for the current one.
+    let directory = find_authority_directory(earlier_directory)?;
+    let genesis_path = directory.join(layout::GENESIS_FILE);
+    let request = match RosterChangeFile::read_last(&directory)? {
+        Some(file) => file.request,
+        None if genesis_path.exists() => read_request(&genesis_path)?,
+        None => return Ok(()),
+    };
+    let (earlier, now) = (request.to_proposal().roster, get_unix_seconds());
+    let (shared_keys, other_keys): (Vec<_>, Vec<_>) =
+        (earlier.enrolment_keys.into_iter()).partition(|key| roster.enrolment_keys.contains(key));
+    if shared_keys.is_empty() {
+        return Ok(());
+    }
+    let expires_at = now.saturating_add(validity.as_secs());
+    let other_keys = (other_keys.into_iter()).map(|key| DelegatedKey { key, expires_at });
+    for key in (earlier.delegated_enrolment_keys.into_iter()).chain(other_keys) {
+        if key.expires_at <= now {
+            continue;
+        }
+        roster.delegated_enrolment_keys.push(key);
+        if roster.validate().is_err() {
+            roster.delegated_enrolment_keys.pop();
+            tracing::warn!(
+                "the new roster has no room for the earlier enrolment key {}, so its devices must enrol again",
+                key.key
+            );
+        }
+    }
+    Ok(())
 }
 
 fn add_enrolment_key(roster: &mut Roster, key: PublicKey) {

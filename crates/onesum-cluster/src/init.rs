@@ -22,7 +22,7 @@ use onesum_protocol::{
 use onesum_quorum::LinkRequest;
 use onesum_transport::pki::Authority;
 
-use crate::enrolment::{read_device_id_key, write_device_id_key};
+use crate::enrolment::{inherit_issuer_keys, read_device_id_key, write_device_id_key};
 use crate::enrolment_servers::{DEFAULT_DELEGATION_DAYS, generate_issuer_keys};
 use crate::files::{self, Mode};
 use crate::host::Location;
@@ -266,10 +266,13 @@ impl NewDeployment {
         let mut base = RecoveryBase::for_new_task(&trust).expect("a new trust file has owner_keys");
         let validity = Duration::from_hours(24) * DEFAULT_DELEGATION_DAYS;
         let issuer_keys = generate_issuer_keys(&trust, id_key.clone(), validity);
-        if let RecoveryBase::Genesis { roster, .. } = &mut base
-            && topology.select_nodes(Role::Enrolment).next().is_some()
-        {
-            roster.delegated_enrolment_keys = vec![issuer_keys.to_delegated_key()];
+        if let RecoveryBase::Genesis { roster, .. } = &mut base {
+            if topology.select_nodes(Role::Enrolment).next().is_some() {
+                roster.delegated_enrolment_keys = vec![issuer_keys.to_delegated_key()];
+            }
+            if let Some(earlier_directory) = &options.earlier_deployment {
+                inherit_issuer_keys(roster, earlier_directory, validity)?;
+            }
         }
         let delegate_key = SigningKey::generate();
         let base = base.with_delegate(delegate_key.public_key());

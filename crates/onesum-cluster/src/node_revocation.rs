@@ -88,7 +88,7 @@ impl Deployment {
             self.revoke_join_tokens()?;
         }
         let receipt_key = (role == Some(Role::Aggregator))
-            .then(|| self.generate_staged_key())
+            .then(|| self.replace_staged_key())
             .transpose()?;
         let receipt_key = receipt_key.map(|key| key.public_key());
         let publication = self.publish_policy(options, |policy| {

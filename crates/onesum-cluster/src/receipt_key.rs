@@ -19,19 +19,17 @@ impl Deployment {
         options: &LinkOptions<'_>,
     ) -> Result<Vec<PathBuf>, ClusterError> {
         let session = self.connect_replicas(options, &[]).await?;
-        let key = self.generate_staged_key()?.public_key();
+        let key = files::read_or_generate_key(&self.get_staged_key_path())?.public_key();
         let add_key = |policy: &mut Policy| policy.add_receipt_key(key);
         session.change_policy(add_key).await?;
         self.list_staged_key()
     }
 
-    /// Returns the staged receipt key, which it generates if there is none.
-    pub(crate) fn generate_staged_key(&self) -> Result<SigningKey, ClusterError> {
-        let path = self.get_staged_key_path();
-        if !path.exists() {
-            files::write_new_file(&path, SigningKey::generate().to_file_bytes(), Mode::Secret)?;
-        }
-        files::read_key(&path)
+    /// Stages a new receipt key in place of any other, which an interrupted activation may have given to a node.
+    pub(crate) fn replace_staged_key(&self) -> Result<SigningKey, ClusterError> {
+        let (paths, key) = ([self.get_staged_key_path()], SigningKey::generate());
+        replace_files(&paths, &key.to_file_bytes(), Mode::Secret)?;
+        Ok(key)
     }
 
     /// Adds the staged key, which the policy must have, to the trust files. That permits its activation.

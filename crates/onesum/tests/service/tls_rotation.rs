@@ -1,11 +1,12 @@
 //! `onesum rotate-tls-authority`, against a copy of the old authority's key.
 
 use std::fs;
+use std::process::Command;
 
 use onesum_client::Client;
-use onesum_cluster::{Backend, InitOptions, Role};
+use onesum_cluster::{Backend, Deployment, InitOptions, Role};
 use onesum_transport::ClientTls;
-use onesum_transport::pki::{Authority, CertificateUsage};
+use onesum_transport::pki::{Authority, CertificateUsage, split_certificates};
 
 use crate::harness::{FLOOR, Service, build_options, run_etcdctl};
 use crate::support::build_client_options;
@@ -109,4 +110,49 @@ async fn devices_follow_rotations_and_the_retired_authority_gets_nothing() {
     service.run_operator_command("close 1");
     cohort.assert_published(&client).await;
     assert_eq!(list_pids(), first_pids);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sibling_cross_certificates_become_one_path() {
+    const KEY_PATH: &str = "task/authority/tls-authority.key";
+    let service = Service::start(build_options(Backend::Local)).await;
+    let workspace = &service.workspace;
+    let read_root = || Authority::from_pem(&workspace.read_text(KEY_PATH)).unwrap();
+    let mut earlier = Vec::new();
+    for _ in 0..3 {
+        earlier.push(read_root());
+        workspace.expect_success("rotate-tls-authority task");
+        workspace.expect_success("rotate-tls-authority task --retire");
+    }
+    // Release 0.5 had each earlier root certify the current one.
+    let mut current = read_root();
+    current.set_earlier_roots(&[]).unwrap();
+    let mut pem = current.to_pem().to_string();
+    for root in earlier.chunks(1) {
+        current.set_earlier_roots(root).unwrap();
+        pem.extend(split_certificates(&current.to_pem()).skip(1));
+    }
+    workspace.write_file(KEY_PATH, &pem);
+
+    let count_accepting_roots = || {
+        let (root_path, chain_path) = (workspace.resolve("root.pem"), workspace.resolve("new.pem"));
+        let _ = fs::remove_file(&chain_path);
+        workspace.expect_success("issue-certificate task --name localhost --output new.pem");
+        let is_accepted = |root: &&Authority| {
+            fs::write(&root_path, root.certificate_pem()).unwrap();
+            let mut command = Command::new("openssl");
+            command.args(["verify", "-CAfile"]).arg(&root_path);
+            command.arg("-untrusted").args([&chain_path, &chain_path]);
+            command.output().unwrap().status.success()
+        };
+        earlier.iter().filter(is_accepted).count()
+    };
+    let convert_files = || {
+        let mut deployment = Deployment::open(&workspace.resolve("task")).unwrap();
+        deployment.convert_cross_certificates().unwrap().len()
+    };
+    assert_eq!(count_accepting_roots(), 1);
+    assert_eq!(convert_files(), service.cluster.get_nodes().len());
+    assert_eq!(count_accepting_roots(), earlier.len());
+    assert_eq!(convert_files(), 0);
 }
