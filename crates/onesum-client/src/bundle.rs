@@ -19,7 +19,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{MAX_SMALL_FILE_BYTES, parse_versioned_json, read_file};
+use crate::files::{MAX_SMALL_FILE_BYTES, parse_versioned_json, read_file, read_prefix};
 use crate::result::{compute_list_size, verify_outcome};
 use crate::{
     ClientError, FileError, ResultFiles, RoundResult, npy, read_versions_file, select_task,
@@ -144,8 +144,11 @@ impl Bundle {
                 return Err(BundleError::UnexpectedOpening.into());
             }
             (values, None, Version::V3) => {
-                let result =
-                    read_optional(RESULT_FILE, compute_max_result_size_of_any_round(task))?;
+                // The start of a longer file still has the index, which may prove a fraud.
+                let path = directory.join(RESULT_FILE);
+                let result = (path.exists())
+                    .then(|| read_prefix(&path, compute_max_indexed_size(task)).map(Bytes::from))
+                    .transpose()?;
                 check_values(task, &claimed, values, result.as_deref())?;
                 result
             }
@@ -239,6 +242,12 @@ impl Bundle {
         Ok(replace_directory(directory, files, sum.as_deref())
             .map_err(|cause| FileError::new("write", directory, cause))?)
     }
+}
+
+/// Exceeds the size of each result file of `task` whose index alone proves no fraud. Its rows may be wrong.
+pub(crate) fn compute_max_indexed_size(task: &Task) -> usize {
+    let layout = task.layout();
+    compute_max_result_size_of_any_round(task) + layout.row_count() * layout.compute_max_row_size()
 }
 
 /// Whether `entries`, which are all those of `directory`, are the files of one round. Names alone could be another

@@ -1,5 +1,6 @@
 //! Fetches and verifies results. Invalid data from one aggregator sends the client to the next.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -15,14 +16,16 @@ use onesum_protocol::{
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::bundle::compute_max_indexed_size;
 use crate::network::{Aggregators, Reply};
 use crate::reply::{check_status, parse_json};
 use crate::result::{
     check_receipt, find_previous_round, get_abort_reason, requires_inclusion_proof, verify_proof,
 };
 use crate::{
-    Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
-    check_round_status, find_unlinked_round, verify_outcome_reply, verify_witnessed_outcome_reply,
+    Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, UrlFailure,
+    Wait, check_round_status, find_unlinked_round, verify_outcome_reply,
+    verify_witnessed_outcome_reply,
 };
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
@@ -370,8 +373,44 @@ impl Client {
                 return Err(VerificationError::Aborted(reason).into());
             }
         };
-        let round = outcome.outcome().round();
-        (self.download_file(&build_sum_path(round), digest, outcome.max_result_size())).await
+        let path = &build_sum_path(outcome.outcome().round());
+        let result = (self.download_file(path, digest, outcome.max_result_size())).await;
+        let is_too_large =
+            |failure: &UrlFailure| matches!(failure.error, RequestError::TooLarge(_));
+        match (&result, outcome.locate_index()) {
+            // If the replicas have certified that size, the index or a row proves the fraud.
+            (Err(ClientError::RequestsFailed(failures)), Some(range))
+                if failures.iter().any(is_too_large) =>
+            {
+                match self.download_certified_size(outcome, range).await {
+                    Ok(size) if size > outcome.max_result_size() => {
+                        self.download_file(path, digest, size).await
+                    }
+                    Err(error) if error.fraud_proof().is_some() => Err(error),
+                    _ => result,
+                }
+            }
+            _ => result,
+        }
+    }
+
+    /// Returns the size of the result file that the index at `range` certifies.
+    async fn download_certified_size(
+        &self,
+        outcome: &VerifiedOutcome,
+        range: Range<usize>,
+    ) -> Result<usize, ClientError> {
+        let path = &build_sum_path(outcome.outcome().round());
+        let max_bytes = compute_max_indexed_size(outcome.round().task());
+        let (outcome, index_size) = (outcome.clone(), range.end);
+        let verify = move |_, bytes: Bytes| match outcome.verify_index(bytes.get(..index_size)?) {
+            Err(VerificationError::SumDigestMismatch) => None,
+            index => Some(index.map(|index| index.result_size())),
+        };
+        Ok((self
+            .aggregators
+            .download_range(path, Some(range), max_bytes, verify))
+        .await??)
     }
 
     /// Downloads the encoded member list, and checks only that it has the certified digest.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use http::header::RANGE;
 use onesum_client::{
-    CheckReport, Client, ClientError, RequestError, RowCheck, SAMPLED_ROW_COUNT, SampleKey, Wait,
-    verify_outcome,
+    Bundle, CheckReport, Client, ClientError, RequestError, RowCheck, SAMPLED_ROW_COUNT, SampleKey,
+    Wait, verify_outcome,
 };
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
@@ -300,4 +300,48 @@ async fn a_key_file_gives_the_same_sample_in_another_process() {
     std::fs::write(&path, []).unwrap();
     let error = SampleKey::open_or_create(&path).unwrap_err();
     assert!(error.to_string().contains("32 bytes"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_sum_that_exceeds_the_size_of_a_valid_one_has_a_fraud_proof() {
+    let (mut oversized_count, directory) = (0, TempDir::new().unwrap());
+    for bit_count in (40..64).step_by(2) {
+        let mock = build_mock(5_000);
+        forge_sum(&mock, |values| {
+            (values.iter_mut()).for_each(|value| *value = rand::random::<i64>() >> (64 - bit_count))
+        });
+        let (outcome, members, result) = mock.state.lock().results[&ROUND].clone();
+        let trust = &mock.fixture.trust;
+        if result.len() <= onesum_protocol::compute_max_result_size_of_any_round(&trust.task) {
+            continue;
+        }
+        oversized_count += 1;
+        let files = onesum_client::ResultFiles {
+            epochs: Some(trust.task.to_chain().to_bytes().into()),
+            outcome: mock.fixture.certify(outcome).to_bytes().into(),
+            sum: Some(result.into()),
+            members: Some(members.to_bytes().into()),
+            ..Default::default()
+        };
+        let (bundle, path) = (
+            Bundle {
+                round: ROUND,
+                files,
+            },
+            directory.path().join("bundle"),
+        );
+        bundle.write(&path, &trust.task).unwrap();
+        let client = mock.build_client(1);
+        for result in [
+            client.fetch_result(ROUND, None, Wait::NonBlocking).await,
+            Bundle::read(&path, &trust.task).and_then(|bundle| bundle.audit(trust, None)),
+        ] {
+            let error = result.unwrap_err();
+            let proof = error
+                .fraud_proof()
+                .unwrap_or_else(|| panic!("{bit_count}: {error}"));
+            proof.verify(trust).unwrap();
+        }
+    }
+    assert!(oversized_count > 1);
 }

@@ -77,7 +77,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             result => {
                 let (outcome, has_waited) = result?;
                 let download = || client.download_bundle(&outcome);
-                let bundle = client.retry_if_waiting(has_waited, download).await?;
+                let bundle = (client.retry_if_waiting(has_waited, download).await)
+                    .map_err(|error| arguments.fraud.save_proof(error))?;
                 let schema = match mean_writer.needs_schema() {
                     true => client.fetch_schema(outcome.round().task()).await?,
                     false => None,
