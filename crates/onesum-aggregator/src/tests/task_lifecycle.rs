@@ -3,10 +3,10 @@
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, TaskRequest};
-use onesum_state::ledger::{Head, build_task_prefix};
+use onesum_state::ledger::{Head, ProcessId, RoundTimerRecord, build_task_prefix};
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
-use onesum_storage::Transaction;
 use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
+use onesum_storage::{CommitStatus, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::halts::wait_for_reason;
@@ -114,6 +114,52 @@ async fn run_crash_scenario(
             .count_blobs(&(build_task_prefix(task_id) + "checkpoints"))
             .await,
         0
+    );
+}
+
+/// A view takes a `tick_count` that goes back for a restore of the ledger, and its process exits.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_task_does_not_undo_a_renewal_of_its_clock() {
+    let first = Cluster::new(1);
+    let second = create_later_task(&first, "second", 1).await;
+    let (node, task_id) = (first.start_node().await, second.trust().task.id());
+    wait_for_task(&node, &second).await;
+    let retirement = (second.enclave.fixture).sign_task_request(TaskRequest::Retire {
+        task_id,
+        version: 1,
+    });
+    post_change(&node, retirement).await.unwrap();
+    wait_for_value(async || second.read_head().await.last_round).await;
+    second.close_round().await;
+    let quorum = first.enclave.connect();
+    wait_until_async("the log has deleted the task", async || {
+        (quorum.fetch_state().await).is_ok_and(|state| !state.state().tasks.contains_key(&task_id))
+    })
+    .await;
+    crash(node).await;
+
+    let ledger = second.open_task_ledger();
+    let renew_clock = async || {
+        let head = second.read_head().await;
+        let renewal = head.build_clock_update(RoundTimerRecord {
+            leader: Some(ProcessId(1)),
+            tick_count: head.clock.value.tick_count + 1,
+            ..head.clock.value
+        });
+        assert_ne!(
+            ledger.commit(renewal).await.unwrap(),
+            CommitStatus::Conflict
+        );
+    };
+    renew_clock().await;
+    let records = onesum_state::catalogue::read_records(&first.ledger)
+        .await
+        .unwrap();
+    let end = second.read_head().await.build_end(&records[&task_id], None);
+    renew_clock().await;
+    assert_eq!(
+        ledger.commit(end.unwrap()).await.unwrap(),
+        CommitStatus::Conflict
     );
 }
 
