@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
 use onesum_state::ledger::{
-    NodeRecord, ProcessId, RoundTimerRecord, compute_deadline_ms, find_last_loss_ms,
+    NodeRecord, ProcessId, RETURN_MS, RoundTimerRecord, compute_deadline_ms, find_last_loss_ms,
 };
 use tokio::time::Instant;
 
@@ -293,6 +293,11 @@ impl RoundMachine {
                 clock.extension = Some(cohort.build_extension(recorded_deadline_ms));
                 return Some(ClockWrite::Update(clock));
             }
+            if let Some(deadline_ms) = observation.find_failover_deadline_ms(recorded_deadline_ms) {
+                clock.wait_deadline_ms = deadline_ms;
+                clock.early_deadline_ms = clock.early_deadline_ms.map(|_| deadline_ms);
+                return Some(ClockWrite::Update(clock));
+            }
             return Some(ClockWrite::Close(
                 self.build_next_clock(observation, &clock),
             ));
@@ -348,6 +353,22 @@ impl Observation<'_> {
             || (self.nodes.values().filter(|node| node.round == self.round))
                 .filter_map(|node| node.flushed_ms)
                 .any(|flushed_ms| last_duration.contains(&flushed_ms))
+    }
+
+    /// Returns a later deadline if a node that was working has missed its flush at `deadline_ms`, and may hold
+    /// reserved uploads. Their devices need the time to move to another node. A round gets this only once.
+    fn find_failover_deadline_ms(&self, deadline_ms: u64) -> Option<u64> {
+        let has_just_failed = |node: &NodeRecord| match node.round == self.round {
+            true => node.flushed_ms < Some(deadline_ms),
+            false => node.round.next() == self.round && node.flushed_ms.is_some(),
+        };
+        let failover_ms = (self.hold_ms + RETURN_MS + compute_closing_time_ms(self.upload_size))
+            .min(self.cohort.max_duration_ms);
+        (self.hold_ms > 0
+            && self.clock.wait_deadline_ms == 0
+            && failover_ms > deadline_ms
+            && self.nodes.values().any(has_just_failed))
+        .then_some(failover_ms)
     }
 
     /// Whether every node has committed the uploads that were complete at `deadline_ms`.

@@ -25,6 +25,9 @@ struct Simulation {
     round_duration: Duration,
     min_member_count: u32,
     grant_count: u32,
+    /// The end of the last reserved window of each round.
+    hold_ms: u64,
+    max_duration_ms: u64,
     upload_size: usize,
     last_member_count: u32,
     /// The last round that has its model.
@@ -51,6 +54,8 @@ impl Simulation {
             round_duration,
             min_member_count: 1_000,
             grant_count: 0,
+            hold_ms: 0,
+            max_duration_ms: 0,
             upload_size: 100_000,
             last_member_count: 0,
             last_model_round: RoundNumber(u64::MAX),
@@ -82,6 +87,9 @@ impl Simulation {
         let deadline_ms =
             compute_deadline_ms(round, &self.clock, self.records.values(), self.upload_size);
         let machine = self.machines.get_mut(&index).unwrap();
+        let mut cohort = Cohort::without_plan(member_count, self.min_member_count)
+            .with_grants(self.grant_count, &self.clock);
+        cohort.max_duration_ms = self.max_duration_ms;
         let writes = machine.handle_observation(&Observation {
             now: self.start + self.now,
             read_at: self.start + self.now.saturating_sub(self.view_age),
@@ -91,9 +99,8 @@ impl Simulation {
             round_duration: self.round_duration,
             nodes: &self.records,
             planned_durations: [None; 2],
-            hold_ms: 0,
-            cohort: Cohort::without_plan(member_count, self.min_member_count)
-                .with_grants(self.grant_count, &self.clock),
+            hold_ms: self.hold_ms,
+            cohort,
             upload_size: self.upload_size,
             last_member_count: self.last_member_count,
             must_stay_open: false,
@@ -377,6 +384,23 @@ fn a_follower_lost_at_the_deadline_extends_an_underfilled_round_once() {
     simulation.run(19.9, 0..3, 999);
     simulation.run(25.0, 0..2, 999);
     assert_eq!(simulation.close_seconds, [40.6]);
+}
+
+#[test]
+fn a_node_that_misses_its_flush_leaves_reserved_uploads_time_to_move_in_one_round() {
+    for (hold_ms, max_duration_ms, live_count, close_seconds) in [
+        (59_000, 600_000, 3, [120, 180]),
+        (59_000, 600_000, 2, [131, 180]),
+        (59_000, 65_000, 2, [125, 180]),
+        (40_000, 600_000, 2, [120, 180]),
+    ] {
+        let mut simulation = Simulation::new(60);
+        (simulation.hold_ms, simulation.max_duration_ms) = (hold_ms, max_duration_ms);
+        simulation.run(115.0, 0..3, 1_000);
+        simulation.run(70.0, 0..live_count, 1_000);
+        let actual = simulation.close_seconds[1..].iter().map(|&time| time as u32);
+        assert_eq!(Vec::from_iter(actual), close_seconds);
+    }
 }
 
 #[test]
