@@ -29,7 +29,7 @@ use crate::{
     UploadRound, check_round_status, keep_receipt, write_file_atomically,
 };
 
-/// Counts the `overloaded` replies that an upload has had. Aggregators ignore it. A load balancer
+/// Counts an upload's sends that got `overloaded` or `unavailable`. Aggregators ignore it. A load balancer
 /// hashes it with the path, so that a refused device reaches another aggregator.
 pub const ROUTE_HEADER: &str = "onesum-route";
 

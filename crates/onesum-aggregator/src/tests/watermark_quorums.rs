@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use onesum_enclave::message;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber, SigningKey};
 use onesum_quorum::testing::{TestReplica, TestReplicas};
@@ -123,17 +124,35 @@ struct DirectLink(Arc<TestReplica>);
 impl ReplicaLink for DirectLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
         Ok(LinkReply {
-            frame: self.0.handle_frame(&request).unwrap().into(),
+            frame: (self.0.handle_frame(&request))
+                .ok_or_else(|| LinkError("the replica is stopped".into()))?
+                .into(),
             peak_memory_bytes: None,
             queue_time: None,
         })
     }
 }
 
+/// Gives a paused replica's status, since a node stores no watermark while only one replica answers.
+struct StatusLink(Arc<TestReplica>);
+
+#[async_trait]
+impl ReplicaLink for StatusLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        match message::CallKind::from_encoded(&request) {
+            message::CallKind::Status => DirectLink(self.0.clone()).send_request(request).await,
+            _ => self.0.send_request(request).await,
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before_the_third() {
     let cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
+    let links =
+        (cluster.enclave.replicas.iter()).map(|replica| Arc::new(StatusLink(replica.clone())) as _);
+    let quorum = Quorum::with_links(cluster.trust().clone(), links);
+    let node = (cluster.spawn_node_with(|default| default.quorum = quorum)).await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let replicas = &cluster.enclave.replicas;
     let links = (replicas.iter()).map(|replica| Arc::new(DirectLink(replica.clone())) as _);
