@@ -7,11 +7,11 @@ use onesum_log::{
     self as log, Command, LogState, RecoveryBase, RecoveryRequest, RosterChange, VerifiedState,
 };
 use onesum_protocol::{
-    Document, LinkProposal, OWNER_THRESHOLD, Roster, SignedLink, SignedPolicy, SigningKey, Trust,
-    Vote,
+    Document, Hashable, LinkProposal, OWNER_THRESHOLD, Roster, SignedLink, SignedPolicy,
+    SigningKey, Trust, Vote,
 };
 
-use crate::gather::{ask_replicas, gather_all};
+use crate::gather::{ask_replicas, gather_all, gather_replies};
 use crate::joins::to_offer;
 use crate::proposer::Step;
 use crate::quorum::to_log_response;
@@ -155,7 +155,31 @@ impl Quorum {
             offers,
         }));
         state.apply_command(&command)?;
+        if !roster.is_retirement_from(&state.state().roster) {
+            self.require_permits(&state, proposal).await?;
+        }
         Ok(Step::Propose(command))
+    }
+
+    /// Fails unless a quorum of members has the permit for `proposal`. It spends no vote: one for a change
+    /// that cannot pass would take each ballot from the decisions on rounds.
+    async fn require_permits(
+        &self,
+        state: &VerifiedState,
+        proposal: &LinkProposal,
+    ) -> Result<(), QuorumError> {
+        let target_digest = proposal.digest();
+        let check_permit = |index| async move {
+            // A replica makes an offer for a proposal only if its host has permitted that.
+            let reply = self.send_log_request(index, log::Request::OfferKey { target_digest });
+            let ballot_key = to_offer(reply.await?, index)?
+                .statement
+                .attestation
+                .ballot_key;
+            (state.state().has_member(index, ballot_key).then_some(()))
+                .ok_or(ReplicaError::NotMember)
+        };
+        (gather_replies(self.list_replicas(), self.quorum_size(), check_permit).await).map(drop)
     }
 
     /// `request` has no offers yet.

@@ -151,7 +151,12 @@ impl Quorum {
                 break;
             }
             let next_ballot_at = if proposer.has_conflict() {
-                let is_lost = failures.len() > spare_count || pending.is_empty();
+                let has_failed = |index: &u8| {
+                    failures.contains_key(index)
+                        || self.lock_observations(*index).is_working == Some(false)
+                };
+                let is_lost = self.list_replicas().filter(has_failed).count() > spare_count
+                    || pending.is_empty();
                 let (since, backoff) = *conflict_at
                     .get_or_insert_with(|| (Instant::now(), self.draw_backoff(ballot_count)));
                 Some(since + backoff + SLOW_VOTE_TIMEOUT * ballot_count * u32::from(!is_lost))

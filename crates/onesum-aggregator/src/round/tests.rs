@@ -398,7 +398,9 @@ fn a_node_that_misses_its_flush_leaves_reserved_uploads_time_to_move_in_one_roun
         (simulation.hold_ms, simulation.max_duration_ms) = (hold_ms, max_duration_ms);
         simulation.run(115.0, 0..3, 1_000);
         simulation.run(70.0, 0..live_count, 1_000);
-        let actual = simulation.close_seconds[1..].iter().map(|&time| time as u32);
+        let actual = simulation.close_seconds[1..]
+            .iter()
+            .map(|&time| time as u32);
         assert_eq!(Vec::from_iter(actual), close_seconds);
     }
 }

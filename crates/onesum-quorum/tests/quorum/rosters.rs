@@ -1,5 +1,6 @@
 //! Changes of the roster, during which rounds go on.
 
+use onesum_enclave::message::Request;
 use onesum_log as log;
 use onesum_protocol::{DelegatedKey, Digest, Roster, SigningKey};
 use onesum_quorum::testing::TestReplicas;
@@ -63,6 +64,27 @@ async fn roster_change_needs_the_permits_of_a_quorum_and_blocks_no_round() {
     enclave.replicas[2].permit_link(proposal_digest);
     quorum.complete_link(&request).await.unwrap();
     assert!(request.is_in_chain(&quorum.get_trust()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn roster_change_with_too_few_permits_takes_no_vote_while_a_replica_is_silent() {
+    for permit_count in [1, 2] {
+        let (enclave, quorum, round) = start_round().await;
+        let request = sign_upgrade(&enclave, &quorum);
+        let proposal_digest = onesum_protocol::Hashable::digest(&request.to_proposal());
+        (enclave.replicas[..permit_count].iter()).for_each(|one| one.permit_link(proposal_digest));
+        enclave.replicas[3].set_paused(true);
+        let votes = RequestCounter::new(|request| {
+            matches!(request, Request::Log(log::Request::CastVote { .. }))
+        });
+        let command = votes.connect(&enclave);
+        expect_failures(command.complete_link(&request).await);
+        assert_eq!(votes.take_count(), 0);
+        abort_round(&quorum, &round).await;
+
+        enclave.permit_link(&request);
+        command.complete_link(&request).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
