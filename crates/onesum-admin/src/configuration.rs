@@ -82,7 +82,16 @@ impl VerifiedLedger<'_> {
             }
             Ok(())
         };
-        self.change_map(apply_change).await
+        // A store that joins the archive is as empty as a formatted one. See `set_store` for the two records.
+        let map = self.fetch_map().await?;
+        let is_outside = |id| map.stores.get(id).is_some_and(|store| !store.is_archive);
+        if !change.archive_ids.iter().any(is_outside) {
+            return self.change_map(apply_change).await;
+        }
+        self.admin.record_unrepaired_store().await?;
+        let map = self.change_map(apply_change).await?;
+        self.admin.record_unrepaired_store().await?;
+        Ok(map)
     }
 
     /// Returns the settings in force for this connection's task.

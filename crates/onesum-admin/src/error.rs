@@ -112,6 +112,10 @@ pub enum AdminError {
         task: String,
     },
     #[error(
+        "no store that answers has a schema of the task {task}, and a disk of {id} may; start {id} on that disk, or restore a backup, or pass --accept-lost-results"
+    )]
+    SchemaMissing { id: StoreId, task: String },
+    #[error(
         "a store was formatted, and `onesum repair` has not completed since, so {0} may have the only copy of a model or of a result in a gap; start {0} on its disk, or pass --accept-lost-results"
     )]
     ArchiveUnrepaired(StoreId),

@@ -8,6 +8,7 @@
 
 mod activation;
 mod admin;
+mod archive_check;
 mod backup;
 mod configuration;
 mod error;
@@ -30,6 +31,7 @@ mod verified_ledger;
 
 pub use activation::ActivationOptions;
 pub use admin::Admin;
+pub use archive_check::{LostResults, MissingFiles};
 pub use backup::{BackupManifest, BackupReport, RestoreOptions, RestoreReport, ResultRetention};
 pub use configuration::ConfigurationChange;
 pub use error::AdminError;
@@ -38,7 +40,6 @@ pub use inspection::ReplicaInspection;
 pub use links::{sign_policy, sign_roster_change};
 pub use plan::{PlannedStore, StoragePlan};
 pub use recovery_base::OwnerRecords;
-pub use removal::LostResults;
 pub use repair::RepairMode;
 pub use stores::{NewStore, StoreChange};
 pub use verified_ledger::VerifiedLedger;

@@ -1,30 +1,17 @@
 //! `onesum remove-store`: drains a store, copies its blobs to the others, and drops it from the map.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onesum_protocol::{Certificate, Document, Outcome};
-use onesum_state::blobs::{
-    OUTCOMES, RESULTS, list_archive_directories, list_result_names, parse_round,
-};
-use onesum_state::ledger::build_task_prefix;
+use onesum_state::blobs::RESULTS;
 use onesum_storage::{BlobStore, ClusterMap, RepairReport, StoreId, StoreOptions, StoreSet};
 
+use crate::archive_check::LostResults;
 use crate::error::{AdminError, Result};
 use crate::{RepairMode, VerifiedLedger};
 
 /// How long a store drains before its blobs are copied, so that most writes in flight end first. One
 /// that ends later notices the change, and is repeated.
 const DRAIN_DURATION: Duration = Duration::from_secs(5);
-
-/// What [`VerifiedLedger::remove_store`] does if the removed store may have files that the archive lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LostResults {
-    /// It fails with [`AdminError::ResultsMissing`].
-    Refuse,
-    /// It removes the store.
-    Accept,
-}
 
 impl VerifiedLedger<'_> {
     /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
@@ -59,7 +46,7 @@ impl VerifiedLedger<'_> {
         planned_blobs.list(RESULTS).await?;
         if must_check {
             let may_lack_files = !planned_blobs.read_listing(RESULTS).await?.is_complete;
-            (self.check_archive(&planned_blobs, &planned, id, may_lack_files)).await?;
+            (self.check_archive(&planned_blobs, id, may_lack_files)).await?;
         }
 
         self.change_map(start_removal).await?;
@@ -74,7 +61,7 @@ impl VerifiedLedger<'_> {
             let mut remaining = copied_map.clone();
             remaining.finish_removal(id)?;
             let stores = StoreSet::open(&remaining, opener.clone(), StoreOptions::default())?;
-            (self.check_archive(&BlobStore::new(stores), &remaining, id, true)).await?;
+            (self.check_archive(&BlobStore::new(stores), id, true)).await?;
         }
         let finish_removal = |map: &mut ClusterMap| match is_removed(map) {
             true => Ok(()),
@@ -83,28 +70,39 @@ impl VerifiedLedger<'_> {
             false => map.finish_removal(id).map_err(AdminError::from),
         };
         self.change_map(finish_removal).await?;
+        if lost_results == LostResults::Accept
+            && let Err(error) = self.list_missing_files(lost_results).await
+        {
+            tracing::warn!(%error, "cannot record the accepted losses, so `onesum repair` will report them");
+        }
         Ok(report)
     }
 
-    /// Fails if `blobs`, which has the stores of `map`, lacks a file of any task. With `may_lack_files`, it also
-    /// fails if store `id` may have the last copy of a file that the ledger does not name.
+    /// Fails if `blobs` lacks a file of any task. Even a store `id` that answers does not show that it is lost,
+    /// since that may run on a copy of its disk. With `may_lack_files`, it also fails if store `id` may have
+    /// the last copy of a file that the ledger does not name.
     async fn check_archive(
         &self,
         blobs: &BlobStore,
-        map: &ClusterMap,
         id: StoreId,
         may_lack_files: bool,
     ) -> Result<()> {
-        self.require_complete_archive(blobs, id).await?;
+        for (task, missing) in self
+            .list_missing_files_in(blobs, LostResults::Refuse)
+            .await?
+        {
+            if let Some(rounds) = missing.rounds.first() {
+                let round = rounds.start;
+                return Err(AdminError::ResultsMissing { id, round, task });
+            }
+            if let Some(task) = missing.schemas.into_values().next() {
+                return Err(AdminError::SchemaMissing { id, task });
+            }
+        }
         let mut has_unnamed_files = self.has_unnamed_files().await?;
         for record in self.list_created_tasks().await? {
             let task = self.admin.connect_task(&record).await?;
-            let task = task.verify_ledger().await?;
-            let task_blobs = blobs.with_prefix(&build_task_prefix(record.compute_id()));
-            task_blobs.stores().apply_map(map)?;
-            task_blobs.stores().skip_silent_stores();
-            task.require_complete_archive(&task_blobs, id).await?;
-            has_unnamed_files |= task.has_unnamed_files().await?;
+            has_unnamed_files |= task.verify_ledger().await?.has_unnamed_files().await?;
         }
         match may_lack_files
             && has_unnamed_files
@@ -124,43 +122,6 @@ impl VerifiedLedger<'_> {
         Ok(has_gap
             || head.trust.has_models != Some(false)
             || versions.any(|one| !one.definition.spec.trainer_keys.is_empty()))
-    }
-
-    /// Fails if `blobs` lacks the certificate or a retained file of a finished round. Even a store
-    /// `id` that answers does not show that they are lost, since it may run on a copy of its disk.
-    async fn require_complete_archive(&self, blobs: &BlobStore, id: StoreId) -> Result<()> {
-        let (task, head) = (&self.get_task(), self.read_head().await?);
-        let pending_round = head.pending_round();
-        let mut names = BTreeSet::new();
-        for directory in list_archive_directories(blobs, task, pending_round).await? {
-            names.extend(blobs.list(&directory).await?);
-        }
-        // The ledger has the latest certificate.
-        let last_outcome = head.last_certificate().cloned();
-        // Results may have expired during the listing.
-        let retention = self.read_head().await?.retention;
-        let (mut complete, mut certificates) = (BTreeSet::new(), Vec::from_iter(last_outcome));
-        for name in (names.iter()).filter(|name| name.directory.starts_with(OUTCOMES)) {
-            match parse_round(name).filter(|&round| retention.is_expired(round)) {
-                Some(round) => drop(complete.insert(round)),
-                None => certificates.push(Certificate::from_bytes(&blobs.get(name).await?)?),
-            }
-        }
-        let has_files = |outcome: &&Outcome| {
-            retention.is_expired(outcome.round())
-                || list_result_names(outcome).all(|name| names.contains(&name))
-        };
-        let outcomes =
-            (certificates.iter().filter(|one| one.belongs_to(task))).map(|one| &one.statement);
-        complete.extend(outcomes.filter(has_files).map(Outcome::round));
-        let finished = (1..).map_while(|age| task.count_back(pending_round, age));
-        (finished.filter(|round| !complete.contains(round)).min()).map_or(Ok(()), |round| {
-            Err(AdminError::ResultsMissing {
-                id,
-                round,
-                task: self.admin.task_name().into(),
-            })
-        })
     }
 }
 

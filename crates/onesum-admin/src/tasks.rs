@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use onesum_protocol::{FIRST_TASK_NAME, RoundNumber, TaskId};
 use onesum_state::StateError;
-use onesum_state::catalogue::{TaskRecord, find_record, import_records, open_task, read_records};
+use onesum_state::catalogue::{CatalogueWriter, TaskRecord, find_record, open_task, read_records};
 use onesum_state::ledger::{Head, LedgerTrust, TaskLedger};
 
 use crate::error::{AdminError, Result};
@@ -19,6 +19,17 @@ impl Admin {
     /// Whether this is a created task that has ended, so that the replicas may have deleted its ledger mark.
     pub(crate) fn has_ended(&self) -> bool {
         self.record.as_ref().is_some_and(|record| record.has_ended)
+    }
+
+    /// Like [`Self::has_ended`], by the record that the ledger has now.
+    pub(crate) async fn has_ended_since_connection(&self) -> Result<bool> {
+        let Some(held) = &self.record else {
+            return Ok(false);
+        };
+        let records = read_records(self.get_ledger()).await?;
+        Ok(records
+            .get(&held.compute_id())
+            .is_some_and(|record| record.has_ended))
     }
 
     /// Reads the head of each created task that has one. It skips a task whose records are damaged.
@@ -108,11 +119,17 @@ impl VerifiedLedger<'_> {
         Ok(rounds)
     }
 
-    /// Lists every created task that the ledger or the stores have, and gives each the record that it lacks.
+    /// Lists every created task that the ledger, the stores or the replicas have, and records what they lack.
     /// A task that a recovery has dropped together with its link is left out, since nothing verifies its rounds.
     pub(crate) async fn list_created_tasks(&self) -> Result<Vec<TaskRecord>> {
+        let writer = CatalogueWriter {
+            trust: &self.marks.trust,
+            ledger: self.admin.get_ledger(),
+            blobs: self.admin.get_blobs(),
+            quorum: &self.marks.quorum,
+        };
+        let records = writer.synchronize_records().await?;
         let trust = self.marks.trust.get();
-        let records = import_records(self.admin.get_ledger(), self.admin.get_blobs()).await?;
         Ok(Vec::from_iter(records.into_values().filter(|record| {
             !record.is_first_task() && record.derive_trust(&trust).is_ok()
         })))

@@ -1,4 +1,4 @@
-//! The record that a store of the archive was formatted, and that no repair has completed since.
+//! The record that a store of the archive was formatted or has joined it, and that no repair has completed since.
 //!
 //! A blob is acknowledged by a majority of the archive, so all stores but one have every blob, unless
 //! one of them was emptied. The ledger names neither model files nor the results of a gap, so only this

@@ -83,13 +83,18 @@ impl VerifiedLedger<'_> {
 
     /// Repeats the comparison, and makes the stores follow the head's map.
     pub(crate) async fn fetch_head(&self) -> Result<Head> {
-        if self.admin.has_ended() {
-            let head = self.read_head().await?;
-            self.marks.stores.apply_map(&head.map.value)?;
-            return Ok(head);
+        if !self.admin.has_ended() {
+            match fetch_marks(&self.marks).await {
+                Ok(held_marks) => return Ok(self.marks.reconcile_ledger(&held_marks).await?),
+                // The log deletes a task only after its record and its head are final.
+                Err(AdminError::ReplicasUnavailable(_))
+                    if self.admin.has_ended_since_connection().await? => {}
+                Err(error) => return Err(error),
+            }
         }
-        let held_marks = fetch_marks(&self.marks).await?;
-        Ok(self.marks.reconcile_ledger(&held_marks).await?)
+        let head = self.read_head().await?;
+        self.marks.stores.apply_map(&head.map.value)?;
+        Ok(head)
     }
 
     /// Fails if the ledger has left the epoch in which it was verified.

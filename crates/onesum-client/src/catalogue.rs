@@ -2,14 +2,15 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::{
-    CATALOGUE_PATH, Catalogue, TaskChange, TaskEntry, build_entry_path,
+    CATALOGUE_PATH, Catalogue, MAX_SCHEMA_BYTES, TaskChange, TaskEntry, build_entry_path,
+    build_schema_path,
 };
 use onesum_protocol::{FIRST_TASK_NAME, Signed, SigningKey, TaskId, TaskRequest, check_task_name};
 
 use crate::reply::parse_json;
 use crate::{
     Client, ClientError, MAX_CATALOGUE_BYTES, RequestError, TaskOptions, TaskOptionsError,
-    check_status,
+    check_status, verify_schema_reply,
 };
 
 /// Each further attempt follows the creation of another task.
@@ -104,10 +105,20 @@ impl Client {
     ) -> Result<TaskEntry, ClientError> {
         let catalogue = self.fetch_catalogue().await?;
         let entry = find_entry(&catalogue, name)?;
-        let spec = options.reshape_spec(
-            &self.trust.describe_latest_spec(entry),
-            &self.trust.trainer_keys,
-        )?;
+        let latest = self.trust.describe_latest_spec(entry);
+        // A reshape to the same spec gives the service that schema again.
+        let is_schema_lost = match options.schema.as_ref().map(|schema| schema.digest()) {
+            Some(digest)
+                if latest.schema_digest == Some(digest) && entry.latest_definition().is_some() =>
+            {
+                let aggregators =
+                    (self.aggregators.without_retries()).with_max_reply_bytes(MAX_SCHEMA_BYTES);
+                let parse = |status, body: &[u8]| verify_schema_reply(digest, status, body);
+                (aggregators.fetch(&build_schema_path(digest), parse).await).is_err()
+            }
+            _ => false,
+        };
+        let spec = options.reshape_spec(&latest, &self.trust.trainer_keys, is_schema_lost)?;
         let (task_id, expected) = (entry.task_id, spec.clone());
         let has_effect = |entry: &TaskEntry| {
             entry.task_id == task_id

@@ -59,11 +59,12 @@ impl TaskOptions {
         self.apply_to(defaults, default_trainers)
     }
 
-    /// Returns the version after `latest`.
+    /// Returns the version after `latest`. It may have the same settings only if `is_schema_lost`.
     pub fn reshape_spec(
         &self,
         latest: &TaskSpec,
         default_trainers: &[PublicKey],
+        is_schema_lost: bool,
     ) -> Result<TaskSpec, TaskOptionsError> {
         let plan = [
             self.round_seconds,
@@ -74,7 +75,7 @@ impl TaskOptions {
             return Err(TaskOptionsError::RoundSettings);
         }
         let mut spec = self.apply_to(latest.clone(), default_trainers)?;
-        if spec == *latest {
+        if spec == *latest && !is_schema_lost {
             return Err(TaskOptionsError::NoChange);
         }
         spec.version = latest.version.saturating_add(1);

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task};
+use onesum_protocol::{Certificate, Digest, Document, Outcome, RoundNumber, Task};
 use onesum_state::blobs::{OUTCOMES, RESULTS, list_result_names, parse_round};
+use onesum_state::catalogue::is_record_superseded;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
 use super::manifest::{BackupManifest, SavedRetention};
+use crate::archive_check::group_rounds;
 use crate::error::Result;
 
 /// Each copy holds one blob in memory.
@@ -29,6 +31,10 @@ pub struct BackupReport {
     pub incomplete_rounds: Vec<Range<RoundNumber>>,
     /// Those of which every store had lost that file when the backup was written.
     pub lost_rounds: Vec<Range<RoundNumber>>,
+    /// The backup's damaged files of rounds that have expired, of which no store has a copy.
+    pub damaged_files: Vec<BlobName>,
+    /// The schemas that neither the backup nor the stores have, each with the name of its task.
+    pub lost_schemas: BTreeMap<Digest, String>,
     /// The name of each created task, with its own report or the reason for which it has none.
     pub tasks: Vec<(String, Result<BackupReport, String>)>,
 }
@@ -130,8 +136,11 @@ impl Contents {
     }
 
     pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
-        // The boundary of an earlier release may lag the one by which results were deleted.
-        let retention = manifest.retention.advance_to(task, manifest.pending_round);
+        // The boundary of a release before 0.5 may lag the one by which results were deleted.
+        let retention = match manifest.map.is_none() && task.definition().is_none() {
+            true => manifest.retention.advance_to(task, manifest.pending_round),
+            false => manifest.retention,
+        };
         let rounds = &self.find_incomplete_rounds(task, manifest, &retention)
             - &self.find_rounds_expired_in_gap(task, &retention);
         let (lost_rounds, incomplete_rounds) =
@@ -139,6 +148,10 @@ impl Contents {
         let mut unreadable = self.unreadable.clone();
         unreadable.retain(|name| {
             !manifest.is_expired(name)
+                && !self
+                    .intact
+                    .iter()
+                    .any(|other| is_record_superseded(name, other))
                 && !parse_round(name).is_some_and(|one| manifest.is_lost(one))
         });
         BackupReport {
@@ -150,6 +163,8 @@ impl Contents {
             unreadable,
             incomplete_rounds: group_rounds(incomplete_rounds),
             lost_rounds: group_rounds(lost_rounds),
+            damaged_files: Vec::new(),
+            lost_schemas: BTreeMap::new(),
             tasks: Vec::new(),
         }
     }
@@ -159,12 +174,4 @@ impl Contents {
             .filter(|certificate| certificate.belongs_to(task))
             .map(|certificate| &certificate.statement)
     }
-}
-
-/// Joins consecutive rounds into ranges.
-pub(super) fn group_rounds(rounds: BTreeSet<RoundNumber>) -> Vec<Range<RoundNumber>> {
-    let rounds = Vec::from_iter(rounds);
-    (rounds.chunk_by(|left, right| left.next() == *right))
-        .map(|group| group[0]..group[group.len() - 1].next())
-        .collect()
 }

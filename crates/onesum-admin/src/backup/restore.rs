@@ -7,7 +7,9 @@ use onesum_protocol::{ModelDigest, RoundNumber, Witness};
 use onesum_quorum::VerifiedState;
 use onesum_state::StateError;
 use onesum_state::blobs::build_model_directory;
-use onesum_state::catalogue::{TaskRecord, import_records};
+use onesum_state::catalogue::{
+    TaskRecord, import_records, list_deleted_tasks, list_missing_schemas, read_records,
+};
 use onesum_state::certificates::read_latest_certificate;
 use onesum_state::ledger::{Head, LedgerTrust, build_witness, run_transaction};
 use onesum_state::recovery::{
@@ -94,7 +96,10 @@ impl Admin {
                     let mut report = self
                         .restore_blobs(&marks, &register, directory, manifest)
                         .await?;
-                    report.tasks = self.restore_created_tasks(directory).await?;
+                    report.tasks = self.restore_created_tasks(directory, manifest).await?;
+                    let records = read_records(self.get_ledger()).await?;
+                    report.lost_schemas =
+                        list_missing_schemas(self.get_blobs(), &self.trust, &records).await?;
                     Some(report)
                 }
                 None => None,
@@ -163,10 +168,11 @@ impl Admin {
         Ok(contents.build_report(if is_earlier { task } else { &saved_task }, manifest))
     }
 
-    /// The stores now have the backup's records. A task that the backup lacks has no report.
+    /// The stores now have the backup's records. A task that had no outcome when the backup began needs no directory.
     async fn restore_created_tasks(
         &self,
         backup: &BackupDirectory,
+        manifest: &BackupManifest,
     ) -> Result<Vec<(String, Result<BackupReport, String>)>> {
         let (records, mut reports) = (
             import_records(self.get_ledger(), self.get_blobs()).await?,
@@ -174,8 +180,9 @@ impl Admin {
         );
         for record in records.values().filter(|record| !record.is_first_task()) {
             let directory = backup.open_task(record);
-            if directory.exists() {
-                let result = self.restore_task(&directory, record).await;
+            let last_round = find_saved_round(manifest, record);
+            if directory.exists() || last_round.is_some() {
+                let result = self.restore_task(&directory, record, last_round).await;
                 reports.push((
                     record.name().into(),
                     result.map_err(|error| error.to_string()),
@@ -186,10 +193,12 @@ impl Admin {
     }
 
     /// Copies the blobs of a created task. Its start compares those certificates with the replicas.
+    /// It fails afterwards if `directory` ends before `last_round`.
     async fn restore_task(
         &self,
         directory: &BackupDirectory,
         record: &TaskRecord,
+        last_round: Option<RoundNumber>,
     ) -> Result<BackupReport> {
         let trust = record.derive_trust(&self.trust)?;
         let mut manifest = directory.read_manifest(&trust.task)?;
@@ -226,6 +235,11 @@ impl Admin {
             )
             .await?;
         }
+        if let Some(round) = last_round.filter(|&round| round >= manifest.pending_round) {
+            return Err(directory.describe_error(format!(
+                "it ends before round {round}, which had an outcome when the backup began; restore a complete copy of the backup"
+            )));
+        }
         Ok(contents.build_report(&task, &manifest))
     }
 
@@ -249,6 +263,15 @@ impl Admin {
         }
         Ok(missing)
     }
+}
+
+/// Returns the last round with an outcome that the task of `record` had in the state of the first task's `manifest`.
+fn find_saved_round(manifest: &BackupManifest, record: &TaskRecord) -> Option<RoundNumber> {
+    let (certified, task_id) = (manifest.log_state.as_ref()?, record.compute_id());
+    let is_deleted = list_deleted_tasks(certified).any(|(deleted_id, _)| deleted_id == task_id);
+    (certified.outcomes.get(&task_id))
+        .or(record.last_outcome.as_ref().filter(|_| is_deleted))
+        .map(|last| last.statement.round())
 }
 
 /// Merges the log's state, the retention boundary and the revocations of `manifest` into the ledger.

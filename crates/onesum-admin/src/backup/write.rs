@@ -4,15 +4,16 @@ use std::path::Path;
 
 use onesum_protocol::Document;
 use onesum_state::blobs::{RESULTS, SCHEMAS, build_outcome_directory, list_archive_directories};
-use onesum_state::catalogue::{archive_record, read_records};
+use onesum_state::catalogue::{archive_record, list_missing_schemas, read_records};
 use onesum_state::ledger::{Decisions, read_decisions};
 use onesum_state::recovery::record_log_state;
 use onesum_storage::ClusterMap;
 
-use super::contents::{BackupReport, copy_blobs, group_rounds};
+use super::contents::{BackupReport, copy_blobs};
 use super::directory::BackupDirectory;
 use super::manifest::{BackupManifest, SavedRetention};
 use crate::VerifiedLedger;
+use crate::archive_check::{CertifiedHead, group_rounds};
 use crate::error::Result;
 
 /// Which sums and member lists [`VerifiedLedger::write_backup`] leaves in a backup.
@@ -35,7 +36,10 @@ impl VerifiedLedger<'_> {
         let backup = BackupDirectory::open(directory);
         let _lock = backup.acquire_lock()?;
         let records = self.list_created_tasks().await?;
+        let all_records = read_records(self.admin.get_ledger()).await?;
         let mut report = self.write_task(&backup, retention).await?;
+        report.lost_schemas =
+            list_missing_schemas(&backup.blobs, &self.admin.trust, &all_records).await?;
         // One task's failure must leave no other without a backup.
         for record in records {
             let write = async {
@@ -60,10 +64,15 @@ impl VerifiedLedger<'_> {
         backup: &BackupDirectory,
         retention: ResultRetention,
     ) -> Result<BackupReport> {
-        let mut manifest = self.build_manifest(backup).await?;
+        let certified = self.fetch_certified_head().await?;
+        let mut manifest = self.build_manifest(backup, &certified).await?;
         let (task, blobs) = (&self.get_task(), self.admin.get_blobs());
 
-        if let Some(certificate) = &manifest.last_certificate {
+        for certificate in certified
+            .certificates
+            .iter()
+            .chain(&manifest.last_certificate)
+        {
             // The latest certificate reaches the stores only some time after the ledger.
             let round_directory = build_outcome_directory(certificate.statement.round());
             let content = certificate.to_bytes().into();
@@ -104,19 +113,26 @@ impl VerifiedLedger<'_> {
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
         backup.write_manifest(&manifest)?;
 
-        if retention == ResultRetention::RetainedRounds {
-            for name in backup.blobs.list(RESULTS).await? {
-                if manifest.is_expired(&name) {
-                    backup.blobs.delete(&name).await?;
+        for name in backup.blobs.list(RESULTS).await? {
+            match retention {
+                _ if !manifest.is_expired(&name) => {}
+                ResultRetention::RetainedRounds => backup.blobs.delete(&name).await?,
+                ResultRetention::All if backup.blobs.get(&name).await.is_err() => {
+                    report.damaged_files.push(name)
                 }
+                ResultRetention::All => {}
             }
         }
         Ok(report)
     }
 
     /// Returns the manifest of `backup` with the ledger's current records.
-    async fn build_manifest(&self, backup: &BackupDirectory) -> Result<BackupManifest> {
-        let (head, marks) = (self.fetch_head().await?, &self.marks);
+    async fn build_manifest(
+        &self,
+        backup: &BackupDirectory,
+        certified: &CertifiedHead,
+    ) -> Result<BackupManifest> {
+        let (head, marks) = (&certified.head, &self.marks);
         let mut shared = BackupManifest::new(head.trust.task.root().digest());
         if self.admin.record.is_none() {
             // Fetched after the head, so that it has that head's outcome.
@@ -133,12 +149,12 @@ impl VerifiedLedger<'_> {
         let mut previous = previous.unwrap_or_else(|| BackupManifest::new(task_digest));
         previous.drop_forked_retention(task);
         let mut manifest = BackupManifest {
-            pending_round: head.pending_round(),
+            pending_round: certified.pending_round,
             epochs: task.to_chain(),
 
-            last_certificate: head.last_certificate().cloned(),
+            last_certificate: certified.certificates.last().cloned(),
             retention: SavedRetention {
-                retained_rounds: None,
+                retained_rounds: Some(head.settings.retained_rounds),
                 ..previous.retention
             },
             ..shared
@@ -149,7 +165,7 @@ impl VerifiedLedger<'_> {
         }
         manifest.decisions = merge_unchanged(&manifest.decisions, &previous.decisions)
             .map_err(|reason| backup.describe_error(reason))?;
-        manifest.apply_ledger_retention(task, &head);
+        manifest.apply_ledger_retention(task, head);
         let certificates = (previous.last_certificate.into_iter()).chain(manifest.last_certificate);
         Ok(BackupManifest {
             last_certificate: certificates.max_by_key(|one| one.statement.round()),

@@ -10,13 +10,13 @@ use onesum_quorum::{Quorum, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::blobs::{CATALOGUE, list_archive_directories, needs_repair};
 use onesum_state::catalogue::{
-    TaskRecord, archive_task, complete_record, import_records, list_changed_records,
+    CatalogueWriter, TaskRecord, archive_task, import_records, list_changed_records,
     list_incomplete_records, open_task, read_records, store_record,
 };
 use onesum_state::ledger::{
     Head, LedgerTrust, LedgerView, ProcessId, TaskLedger, build_task_prefix,
 };
-use onesum_state::recovery::{archive_log_state, fetch_task_summaries, record_log_state};
+use onesum_state::recovery::fetch_task_summaries;
 use onesum_state::retry::FailureLog;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::sleep;
@@ -64,27 +64,13 @@ impl CatalogueFollower {
     /// Gives the ledger the records that a restore has taken from it, from the stores and from the replicas.
     /// It must precede [`Self::follow_log`].
     pub async fn import_records(&self) -> Result<()> {
-        let import = async || {
-            let records = import_records(&*self.ledger, &self.blobs).await?;
-            let Some(state) = self.quorum.get_state() else {
-                return Ok(());
-            };
-            let mut changed = list_changed_records(&records, state.certified());
-            for record in list_incomplete_records(&records, state.certified()) {
-                let (name, trust) = (record.name().to_owned(), state.to_trust(self.trust.file())?);
-                match complete_record(&self.quorum, &trust, record).await? {
-                    Some(record) => changed.push(record),
-                    None => self.failures.report_failure("catalogue", &format!(
-                        "the first spec of task {name} is lost; restore a backup from after its creation"
-                    )),
-                }
-            }
-            if !changed.is_empty() {
-                self.store_changes(&state, &changed).await?;
-            }
-            Ok::<_, StateError>(())
-        };
-        Ok(self.failures.retry_step("catalogue", import).await?)
+        let writer = self.build_writer();
+        let import = || writer.synchronize_records();
+        Ok(self
+            .failures
+            .retry_step("catalogue", import)
+            .await
+            .map(drop)?)
     }
 
     /// Records each change of a task in the log, and deletes the ended ones there, until a fatal error.
@@ -100,20 +86,13 @@ impl CatalogueFollower {
         .map(drop)
     }
 
-    /// Stores `state`, and then the `records` that follow from it.
-    async fn store_changes(
-        &self,
-        state: &VerifiedState,
-        records: &[TaskRecord],
-    ) -> Result<(), StateError> {
-        // What a device has seen must outlast the loss of a replica, and be in the base of a recovery.
-        self.quorum.relay_state(state).await?;
-        record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
-        archive_log_state(&*self.ledger, &self.blobs).await?;
-        for record in records {
-            store_record(&*self.ledger, &self.blobs, record).await?;
+    fn build_writer(&self) -> CatalogueWriter<'_> {
+        CatalogueWriter {
+            trust: &self.trust,
+            ledger: &*self.ledger,
+            blobs: &self.blobs,
+            quorum: &self.quorum,
         }
-        Ok(())
     }
 
     /// The first task may have no record, so only the log's state keeps its retirement.
@@ -123,7 +102,8 @@ impl CatalogueFollower {
             task.last_round.map(|_| state.clone())
         };
         let state = self.wait_for_value(find_retirement).await;
-        let store = || self.store_changes(&state, &[]);
+        let writer = self.build_writer();
+        let store = || writer.store_changes(&state, &[]);
         Ok(self.failures.retry_step("catalogue", store).await?)
     }
 
@@ -149,7 +129,7 @@ impl CatalogueFollower {
             let attempt = async {
                 let records = read_records(&*self.ledger).await?;
                 let changed = list_changed_records(&records, state.certified());
-                self.store_changes(&state, &changed).await?;
+                self.build_writer().store_changes(&state, &changed).await?;
                 self.view.refresh().await
             };
             match attempt.await {
@@ -210,6 +190,7 @@ impl CatalogueFollower {
             }))
             .await;
             let repair = async {
+                import_records(&*self.ledger, &self.blobs).await?;
                 self.blobs.repair(CATALOGUE).await?;
                 let Some(record) = &ended else {
                     return Ok(());

@@ -116,7 +116,14 @@ impl CatalogueRequests {
                 Some(Trust {
                     schema: Some(json), ..
                 }) => Some(json.into()),
-                _ if is_known => self.schemas.read_schema(digest).await?,
+                // A trust file may have only the digest of its schema.
+                Some(_) => self.schemas.read_schema(digest).await?,
+                None if is_known => Some((self.schemas.read_schema(digest).await?).ok_or_else(|| {
+                    let detail = format!(
+                        "no store that answers has the schema {digest}; start the stores, restore a backup, or pass its file to `onesum task reshape --schema`"
+                    );
+                    RequestError::new(ErrorCode::Unavailable, detail)
+                })?),
                 _ => None,
             };
         let detail = || format!("the deployment has no schema with the digest {digest}");

@@ -7,7 +7,9 @@
 mod ended;
 mod history;
 mod merge;
+mod schemas;
 mod storage;
+mod synchronization;
 #[cfg(test)]
 mod tests;
 
@@ -18,10 +20,11 @@ use onesum_storage::ClusterMap;
 pub use self::ended::{archive_task, open_task};
 pub use self::history::TaskHistory;
 pub use self::merge::{list_changed_records, list_deleted_tasks, list_incomplete_records};
+pub use self::schemas::{build_schema_directory, list_missing_schemas};
 pub use self::storage::{
-    archive_record, build_schema_directory, complete_record, import_records, read_records,
-    store_record,
+    archive_record, import_records, is_record_superseded, read_records, store_record,
 };
+pub use self::synchronization::CatalogueWriter;
 use crate::ledger::select_settings;
 pub use crate::task_record::{TaskRecord, TaskRecords};
 

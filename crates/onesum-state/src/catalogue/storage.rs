@@ -1,14 +1,12 @@
 //! Reads and writes the records. Each write merges, so no copy replaces a fact that another has.
 
-use onesum_protocol::{Digest, Document, TaskId, Trust};
-use onesum_quorum::Quorum;
+use onesum_protocol::{Document, TaskId};
 use onesum_storage::{BlobError, BlobName, BlobStore, CommitStatus, Ledger, Transaction};
 
-use super::merge::build_first_version;
+use super::schemas::{copy_schemas, delete_unused_schemas};
 use crate::blobs::{CATALOGUE, SCHEMAS};
 use crate::error::{Result, StateError};
 use crate::ledger::{Versioned, keys};
-use crate::recovery::fetch_task_summaries;
 use crate::task_record::{TaskRecord, TaskRecords};
 
 /// Each conflict is the write of a later record, or of a step of the task's end.
@@ -31,14 +29,6 @@ impl TaskRecord {
             build_task_directory(self.compute_id())
         )
     }
-}
-
-/// Names the directory of a schema, among the first task's blobs.
-pub fn build_schema_directory(schema_digest: Digest) -> String {
-    format!(
-        "{SCHEMAS}/{schema_digest:.32}",
-        schema_digest = schema_digest.to_string()
-    )
 }
 
 fn build_task_directory(task_id: TaskId) -> String {
@@ -104,7 +94,8 @@ pub(super) async fn merge_record(
     Err(StateError::LedgerContended)
 }
 
-/// Makes `ledger` and the first task's `blobs` both hold the merge of their records of each task, and returns those.
+/// Makes `ledger` and the first task's `blobs` both hold the merge of their records of each task, and the
+/// schemas that those need. Returns the records.
 pub async fn import_records(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<TaskRecords> {
     let (records, mut names) = (read_records(ledger).await?, blobs.list(CATALOGUE).await?);
     names.retain(|name| !name.directory.starts_with(SCHEMAS));
@@ -116,10 +107,7 @@ pub async fn import_records(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<Ta
     }
     names.retain(|name| !held_names.contains(name));
     for name in &names {
-        let is_superseded = records.iter().any(|(&task_id, held)| {
-            name.directory.starts_with(&build_task_directory(task_id))
-                && name.directory <= held.build_directory()
-        });
+        let is_superseded = (held_names.iter()).any(|held| is_record_superseded(name, held));
         let is_obsolete = match blobs
             .get(name)
             .await
@@ -141,23 +129,20 @@ pub async fn import_records(ledger: &dyn Ledger, blobs: &BlobStore) -> Result<Ta
             tracing::debug!(%error, "cannot delete a superseded task record");
         }
     }
-    match names.is_empty() {
-        true => Ok(records),
-        false => read_records(ledger).await,
-    }
+    let records = match names.is_empty() {
+        true => records,
+        false => read_records(ledger).await?,
+    };
+    copy_schemas(ledger, blobs, records.values()).await?;
+    delete_unused_schemas(ledger, &records).await?;
+    Ok(records)
 }
 
-/// Returns the incomplete `record` with the first spec from its task's ledger marks, if one has that.
-/// `quorum` and `trust` are the first task's.
-pub async fn complete_record(
-    quorum: &Quorum,
-    trust: &Trust,
-    mut record: TaskRecord,
-) -> Result<Option<TaskRecord>> {
-    let summaries = fetch_task_summaries(quorum, trust, record.latest_definition()).await?;
-    let first = (summaries.into_iter()).find_map(|marked| marked.task?.first_definition);
-    Ok(first.map(|definition| {
-        record.insert_version(&build_first_version(definition));
-        record
-    }))
+/// Whether `name` and `other` are records of one task, and `name` is of no later state.
+pub fn is_record_superseded(name: &BlobName, other: &BlobName) -> bool {
+    let get_task = |name: &BlobName| Some(name.directory.rsplit_once('/')?.0.to_owned());
+    name.directory.starts_with(CATALOGUE)
+        && !name.directory.starts_with(SCHEMAS)
+        && get_task(name) == get_task(other)
+        && name.directory <= other.directory
 }

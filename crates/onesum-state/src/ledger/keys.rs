@@ -40,6 +40,7 @@
 //! | `rounds/N/coverage` | `CoveredPrefix` | after each watermark, normally by the leader |
 //! | `rounds/N/ranges/I` | `RangeRecord` | after the close, by the node that adds range I of the checkpoints |
 //! | `rounds/N/abort` | empty | by the operator |
+//! | `schemas/DIGEST`, `schema-names/DIGEST` | a schema's JSON, and an empty value for listings | before the record that names it; deleted once no round can have it |
 //! | `uncounted-merge` | empty | by `onesum restore`, until the devices that it changes count as a command |
 //!
 //! The transaction that records a round's outcome deletes its records under `head/` and the
@@ -66,6 +67,7 @@ pub const SCHEDULE: &str = "head/schedule";
 pub const CLOCK: &str = "head/clock";
 pub(crate) const CATALOGUE_PREFIX: &str = "catalogue/";
 pub(crate) const CATALOGUE: &str = "head/catalogue";
+pub(crate) const SCHEMA_NAME_PREFIX: &str = "schema-names/";
 pub(crate) const FINAL: &str = "head/final";
 pub(crate) const LAST_ROUND: &str = "head/last-round";
 pub(crate) const SETTINGS: &str = "head/settings";
@@ -129,6 +131,14 @@ pub(crate) fn get_lease_key(duty: Duty) -> &'static str {
 
 pub(crate) fn build_catalogue_key(task_id: TaskId) -> String {
     format!("{CATALOGUE_PREFIX}{task_id}")
+}
+
+/// Returns the key that lists a schema, and that of its content.
+pub(crate) fn build_schema_keys(digest: Digest) -> [String; 2] {
+    [
+        format!("{SCHEMA_NAME_PREFIX}{digest}"),
+        format!("schemas/{digest}"),
+    ]
 }
 
 pub(crate) fn build_plan_key(round: RoundNumber) -> String {

@@ -108,6 +108,13 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
     ))?;
     let mut missing = print_losses(report, "")?;
     let mut failures = Vec::new();
+    let task_reports = report
+        .tasks
+        .iter()
+        .filter_map(|(_, result)| result.as_ref().ok());
+    if (task_reports.chain([report])).any(|report| !report.damaged_files.is_empty()) {
+        failures.push("the backup has the only copy of the damaged files listed above; replace them from another copy of the backup, or delete them".into());
+    }
     for (name, result) in &report.tasks {
         match result {
             Ok(report) => {
@@ -134,8 +141,13 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
 
 /// Prints what one task has lost, and describes what a repetition may still copy. `suffix` names the task.
 fn print_losses(report: &BackupReport, suffix: &str) -> anyhow::Result<Vec<String>> {
-    for name in &report.unreadable {
+    for name in report.unreadable.iter().chain(&report.damaged_files) {
         print_line(format_args!("no intact copy: {name}{suffix}"))?;
+    }
+    for (digest, task) in &report.lost_schemas {
+        print_line(format_args!(
+            "lost from every store, and not in the backup: the schema {digest} of the task {task}; if the task still has it, pass its file to `onesum task reshape --schema`"
+        ))?;
     }
     let describe_rounds = |rounds: &std::ops::Range<onesum_protocol::RoundNumber>| {
         format!(

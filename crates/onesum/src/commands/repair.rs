@@ -15,6 +15,9 @@ pub struct Arguments {
     /// Also read every copy, and rewrite those that are corrupt
     #[arg(long)]
     scrub: bool,
+    /// Accept the loss of the files that no store and no backup has, also for later runs
+    #[arg(long)]
+    accept_lost_results: bool,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
@@ -38,14 +41,39 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let display = ProgressDisplay::start();
     display.show_step("comparing the stores".into());
-    let (report, map) = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
-        Ok((ledger.repair_stores(mode).await?, ledger.fetch_map().await?))
+    let lost_results = select_lost_results(arguments.accept_lost_results);
+    let (report, missing, map) = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        let report = ledger.repair_stores(mode).await?;
+        // A store that is down may have the files.
+        let missing = match report.unreachable_backends.is_empty() {
+            true => ledger.list_missing_files(lost_results).await?,
+            false => Vec::new(),
+        };
+        Ok((report, missing, ledger.fetch_map().await?))
     })?;
     display.finish();
 
     print_report(&report)?;
+    for (task, files) in &missing {
+        for rounds in &files.rounds {
+            let (first, last) = (rounds.start, rounds.end.0 - 1);
+            print_line(format_args!(
+                "in no store: files of rounds {first} to {last} of the task {task}"
+            ))?;
+        }
+        for (digest, task) in &files.schemas {
+            print_line(format_args!(
+                "in no store: the schema {digest} of the task {task}"
+            ))?;
+        }
+    }
     if !report.is_complete() {
         bail!("some store lacks a blob; replace no other store until a repair succeeds");
+    }
+    if !missing.is_empty() && lost_results == LostResults::Refuse {
+        bail!(
+            "every store lacks the files listed above; restore a backup, or pass --accept-lost-results if they are lost for good"
+        );
     }
     let stores = (map.stores.values()).filter(|store| store.state == StoreState::Active);
     let archive_count = stores.clone().filter(|store| store.is_archive).count();
@@ -66,10 +94,7 @@ pub fn run_removal(
         aggregator,
     }: RemovalArguments,
 ) -> anyhow::Result<ExitCode> {
-    let lost_results = match accept_lost_results {
-        true => LostResults::Accept,
-        false => LostResults::Refuse,
-    };
+    let lost_results = select_lost_results(accept_lost_results);
     let display = ProgressDisplay::start();
     display.show_step(format!("moving the blobs of {id}"));
     let (store, report) = run_on_verified_ledger(&aggregator, async |ledger| {
@@ -91,6 +116,13 @@ pub fn run_removal(
         "{id} is removed, and can be stopped{location}"
     ))?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn select_lost_results(is_accepted: bool) -> LostResults {
+    match is_accepted {
+        true => LostResults::Accept,
+        false => LostResults::Refuse,
+    }
 }
 
 fn print_report(report: &RepairReport) -> anyhow::Result<()> {

@@ -1,0 +1,184 @@
+"""`backup`, `restore`, `repair` and `remove-store` compare what exists with what must exist."""
+
+import os
+import shutil
+
+import numpy as np
+import onesum
+import pytest
+
+from deployment import BINARY, DIMENSION, STORE_NAMES, empty_directory, wait_until
+from task_history import HistoryDeployment
+
+SCHEMA = onesum.Schema(
+    {"weights": np.zeros(DIMENSION, np.float32)}, clip=1, max_weight=1, noise_multiplier=0
+)
+
+
+class SchemaDeployment(HistoryDeployment):
+    def create_schema_task(self):
+        self.schema_path = self.root / "german.json"
+        self.schema_path.write_text(SCHEMA.to_json())
+        self.create_task("german", "--schema", self.schema_path)
+
+    def fetch_schema_digest(self):
+        client = onesum.Client(self.trust_path, self.urls, task="german", retry_timeout=5)
+        return client.fetch_schema().digest
+
+    def replace_stores(self):
+        self.stop_nodes("aggregator")
+        for name in STORE_NAMES:
+            empty_directory(self.get_disk(name))
+        for name in STORE_NAMES:
+            self.run_admin("set-store", name, "--format")
+
+
+@pytest.fixture
+def start_deployment(create_deployment):
+    def start(*options, **settings):
+        deployment = create_deployment(*options, deployment_type=SchemaDeployment, **settings)
+        return deployment.start_service()
+
+    return start
+
+
+def test_repair_fails_for_each_new_loss_until_it_is_restored_or_accepted(start_deployment):
+    deployment = start_deployment()
+    deployment.create_schema_task()
+    deployment.finish_rounds("german", 2)
+    deployment.run_admin("backup", deployment.backup)
+    deployment.finish_rounds("german", 1)
+
+    deployment.replace_stores()
+    deployment.start_service()
+    assert deployment.fetch_schema_digest() == SCHEMA.digest
+    deployment.expect_refusal("repair", "rounds 1 to 3 of the task german", "restore a backup")
+    deployment.run_admin("restore", deployment.backup)
+    deployment.expect_refusal("repair --scrub", "rounds 3 to 3 of the task german")
+    deployment.run_admin("repair", "--accept-lost-results")
+    assert "in no store" not in deployment.run_admin("repair")
+
+    deployment.finish_rounds("german", 1)
+    deployment.replace_stores()
+    deployment.run_admin("restore", deployment.backup)
+    deployment.expect_refusal("repair", "rounds 4 to 4 of the task german")
+
+
+def test_a_schema_that_is_lost_with_the_ledger_is_reported_and_replaced(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_schema_task()
+    reshape = [
+        "task",
+        "reshape",
+        deployment.directory,
+        "german",
+        "--schema",
+        deployment.schema_path,
+    ]
+    assert "already has this spec" in deployment.run(*reshape, exit_code=1)
+
+    deployment.restore_storage(deployment.backup)
+    loss = f"the schema {SCHEMA.digest} of the task german"
+    for command in "restore", "backup":
+        assert loss in deployment.run_admin(command, deployment.backup)
+    deployment.expect_refusal("repair", loss)
+    with pytest.raises(onesum.UnavailableError, match="task reshape --schema"):
+        deployment.fetch_schema_digest()
+
+    deployment.run(*reshape)
+    assert deployment.fetch_schema_digest() == SCHEMA.digest
+    deployment.run_admin("repair")
+
+
+def test_a_larger_archive_keeps_the_schema_of_an_ended_task(start_deployment):
+    deployment = start_deployment("--stores", 1, backend="cluster")
+    deployment.create_schema_task()
+    deployment.end_task("german")
+    names = [deployment.add_store() for _ in range(3)]
+    deployment.stop_nodes("aggregator")
+    deployment.run_admin("configure", "--archive", ",".join(names[:2]))
+    # Only the catalogue has yet to be copied.
+    for name in names[:2]:
+        shutil.copytree(
+            deployment.get_disk("store-0") / "tasks", deployment.get_disk(name) / "tasks"
+        )
+
+    deployment.stop_nodes("store-0")
+    deployment.expect_refusal("remove-store store-0", "a schema of the task german")
+    deployment.start_nodes("store-0")
+    deployment.run_admin("remove-store", "store-0")
+    deployment.retire_store("store-0")
+    deployment.start_service()
+    assert deployment.fetch_path(f"catalogue/schemas/{SCHEMA.digest}")[0] == 200
+
+
+def test_a_backup_before_the_first_start_has_what_the_replicas_have_certified(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    for task in "default", "german":
+        deployment.finish_rounds(task, 3)
+    deployment.run_admin("repair")
+
+    deployment.lose_ledger()
+    deployment.restore_ledger()
+    output = deployment.run_admin("backup", deployment.backup)
+    assert "last round: 3" in output and "task german: last round 3" in output
+
+
+def test_a_task_that_ends_during_a_backup_is_copied(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.run_admin("backup", deployment.backup)
+    # The command reads the records first, and then blocks at this pipe in place of the manifest.
+    manifest_path = deployment.backup / "backup.bin"
+    manifest = manifest_path.read_bytes()
+    manifest_path.unlink()
+    os.mkfifo(manifest_path)
+    command = [BINARY, "backup", deployment.backup, "--config", deployment.get_config()]
+    process = deployment.start_process("backup", command)
+    with open(manifest_path, "wb") as pipe:
+        deployment.end_task("german")
+        pipe.write(manifest)
+
+    wait_until(lambda: process.poll() is not None, "the backup ends")
+    output = deployment.read_log("backup")
+    assert process.returncode == 0 and "task german: last round 8" in output, output
+
+
+def test_restore_fails_if_the_backup_lacks_rounds_of_a_created_task(start_deployment):
+    deployment = start_deployment()
+    for task in "ended", "live":
+        deployment.create_task(task)
+    deployment.run_admin("backup", deployment.backup)
+    earlier_tasks = shutil.copytree(deployment.backup / "tasks", deployment.root / "earlier-tasks")
+    deployment.finish_rounds("live", 1)
+    deployment.end_task("ended")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.run_admin("restore", deployment.backup)
+
+    failures = [f"the task {task} was not copied" for task in ("ended", "live")]
+    shutil.rmtree(deployment.backup / "tasks")
+    deployment.expect_refusal(["restore", deployment.backup], *failures, "no backup.bin")
+    earlier_tasks.rename(deployment.backup / "tasks")
+    deployment.expect_refusal(["restore", deployment.backup], *failures, "ends before round 8")
+
+
+def test_a_backup_reports_a_damaged_file_only_if_it_has_the_only_copy(start_deployment):
+    deployment = start_deployment("--retained-rounds", 1)
+    deployment.create_task("german")
+    deployment.finish_rounds("default", 1)
+    deployment.run_admin("backup", deployment.backup)
+    [first_record] = deployment.backup.glob("blobs/catalogue/*/*/*")
+    [expired_list] = deployment.backup.glob("blobs/results/1/*")
+    deployment.end_task("german")
+    deployment.finish_rounds("default", 1)
+    deployment.run_admin("backup", deployment.backup)
+
+    os.truncate(first_record, 3)
+    for command in "restore", "backup":
+        deployment.run_admin(command, deployment.backup)
+    os.truncate(expired_list, 3)
+    deployment.expect_refusal(["backup", deployment.backup], "no intact copy: results/1/")
+    expired_list.unlink()
+    deployment.run_admin("backup", deployment.backup)
