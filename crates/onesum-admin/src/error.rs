@@ -41,6 +41,10 @@ pub enum AdminError {
     #[error("the new roster is invalid: {0}")]
     InvalidRoster(RosterError),
     #[error(
+        "nothing was changed: the chain's links have {size} bytes, and this link may follow at most {max_size}, since devices accept no longer chain. Create a new deployment with `onesum init NEW_DIR --from DIR`, and move the devices to it"
+    )]
+    ChainFull { size: usize, max_size: usize },
+    #[error(
         "the ledger has gained another link since this request was signed; repeat this command"
     )]
     OutdatedRequest,

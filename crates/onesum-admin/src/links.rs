@@ -11,6 +11,7 @@ use onesum_state::recovery::{complete_pending_link, record_log_state};
 use onesum_state::retry::RETRY_INTERVAL;
 use tokio::time::{Instant, sleep};
 
+use crate::chain_size::{ChainReserve, check_chain_size};
 use crate::error::{AdminError, Result};
 use crate::{Admin, VerifiedLedger};
 
@@ -50,7 +51,7 @@ impl VerifiedLedger<'_> {
     ) -> Result<Option<LinkRequest>> {
         let (marks, state) = (&self.marks, self.marks.quorum.fetch_state().await?);
         record_log_state(&*marks.ledger, &marks.trust, &marks.quorum).await?;
-        sign_roster_change(&state, owner_keys, edit)
+        sign_roster_change(&state, owner_keys, ChainReserve::Keep, edit)
     }
 
     /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
@@ -97,15 +98,17 @@ impl VerifiedLedger<'_> {
 pub fn sign_roster_change(
     state: &VerifiedState,
     owner_keys: [&SigningKey; OWNER_THRESHOLD],
+    reserve: ChainReserve,
     edit: impl FnOnce(&mut Roster),
 ) -> Result<Option<LinkRequest>> {
-    let state = state.state();
+    let (links, state) = (state.chain().links(), state.state());
     let mut roster = state.roster.clone();
     edit(&mut roster);
     if roster == state.roster {
         return Ok(None);
     }
     roster.validate().map_err(AdminError::InvalidRoster)?;
+    check_chain_size(links, reserve)?;
     let owners = index_owner_keys(&state.roster, owner_keys)?;
     Ok(Some(LinkRequest::sign_roster_change(state, roster, owners)))
 }

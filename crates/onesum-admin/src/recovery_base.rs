@@ -11,6 +11,7 @@ use onesum_state::StateError;
 use onesum_state::ledger::Head;
 use onesum_state::recovery::read_log_state;
 
+use crate::chain_size::{ChainReserve, check_chain_size};
 use crate::error::{AdminError, Result};
 use crate::inspection::select_latest;
 use crate::links::index_owner_keys;
@@ -124,6 +125,7 @@ impl Admin {
                 base
             }
         };
+        check_chain_size(&base.list_links(), ChainReserve::Use)?;
         let recovery_count = known_count.saturating_add(1);
         let owners = index_owner_keys(&base.to_proposal(recovery_count).roster, owner_keys)?;
         Ok(LinkRequest::sign_recovery(base, recovery_count, owners))

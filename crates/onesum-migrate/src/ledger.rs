@@ -183,10 +183,7 @@ impl LedgerSnapshot {
             task_id: trust.task.id(),
             open_round: self.open_round.max(trust.task.parameters().first_round),
         };
-        let links = LinkRecord {
-            chain: self.task.to_chain(),
-            pending: None,
-        };
+        let links = LinkRecord::new(self.task.to_chain(), None);
         let clock = RoundTimerRecord::start(Duration::from_secs(map.task.round_seconds.into()));
         let replace_record = |(key, value): (&str, Vec<u8>)| Record {
             key: key.to_owned(),

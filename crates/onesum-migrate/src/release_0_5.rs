@@ -45,7 +45,7 @@ impl LedgerOf0_5 {
         schedules.retain(|record| find_version(record) == Some(Schedule::VERSION_OF_0_5));
         schedules.sort_by_key(|record| record.key == keys::SCHEDULE);
         Ok(Some(Self {
-            has_pending_link: links.pending.is_some(),
+            has_pending_link: links.has_pending_link(),
             chain: links.chain,
             log_state: read_log_state(ledger).await?.map(|record| record.value),
             is_halted: select_in_each_task(keys::ROLLBACK).next().is_some(),

@@ -1,6 +1,7 @@
 //! The commands, on a ledger, volumes and replicas in memory.
 
 mod activation;
+mod chain_limit;
 mod concurrency;
 mod crashes;
 mod harness;

@@ -13,7 +13,7 @@ use onesum_storage::{ClusterId, Ledger, StoreId, Transaction};
 use crate::harness::*;
 
 /// Has the replicas abort the pending round, and records that as a finalizer does.
-async fn record_outcome(deployment: &Deployment) {
+pub async fn record_outcome(deployment: &Deployment) {
     let trust = LedgerTrust::new(deployment.connect().read_trust().await.unwrap());
     let (ledger, links) = (&*deployment.ledger, deployment.enclave.to_links());
     let head = Head::read_required(ledger, &trust).await.unwrap();

@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use onesum_admin::sign_roster_change;
+use onesum_admin::{ChainReserve, sign_roster_change};
 use onesum_log::VerifiedState;
 use onesum_migrate::{ConversionError, LedgerOf0_5};
 use onesum_protocol::{Digest, Document, OWNER_THRESHOLD, SigningKey, Trust};
@@ -40,11 +40,16 @@ struct BinaryChange {
 impl BinaryChange {
     /// Returns `None` if the roster of `state` has the binary.
     fn sign_request(&self, state: &VerifiedState) -> Result<Option<LinkRequest>, ClusterError> {
-        let signing = sign_roster_change(state, self.owner_keys.each_ref(), |roster| {
-            if !roster.measurements.contains(&self.measurement) {
-                roster.measurements.push(self.measurement);
-            }
-        });
+        let signing = sign_roster_change(
+            state,
+            self.owner_keys.each_ref(),
+            ChainReserve::Use,
+            |roster| {
+                if !roster.measurements.contains(&self.measurement) {
+                    roster.measurements.push(self.measurement);
+                }
+            },
+        );
         Ok(signing?)
     }
 }

@@ -40,8 +40,9 @@ pub const MAX_APPEND_BATCH_COUNT: usize = 64;
 /// The longest encoded [`Call`]. It bounds a worker's memory; see `journal/enclave-memory.md`.
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 
-/// The longest encoded [`Call`] that is not a [`CallKind::Job`]. It bounds a certified state, with its chain.
-pub const MAX_ORDERED_REQUEST_BYTES: usize = 1 << 20;
+/// The longest encoded [`Call`] that is not a [`CallKind::Job`]. It holds the longest chain that a device accepts, with a
+/// certified state of the most tasks or a recovery from that; see `journal/bugs/chain-cap-halts-log.md`.
+pub const MAX_ORDERED_REQUEST_BYTES: usize = (1 << 20) + (320 << 10);
 
 /// The longest encoded [`Reply`]: a [`Reply::Key`] fits.
 pub const MAX_REPLY_BYTES: usize = 3 << 20;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task, Trust, Witness};
+use onesum_protocol::{
+    Certificate, Document, EpochChain, Outcome, RoundNumber, Task, Trust, Witness,
+};
 use onesum_quorum::{CertifiedState, LinkRequest};
 use onesum_storage::{ClusterMap, Ledger, Transaction};
 
@@ -192,7 +194,13 @@ impl Head {
         let unrecorded = (last_outcome.filter(|last| Some(last.statement.round()) > last_round))
             .map(|last| build_witness(last.clone()));
         let witnesses = self.merge_witnesses().into_iter().chain(unrecorded);
-        if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
+        if let Some(mut witness) = witnesses.reduce(|first, second| first.merge(&second)) {
+            // Links that `task` has are no evidence, and two copies of a long chain do not fit one transaction.
+            if (witness.epochs.links().last())
+                .is_some_and(|last| task.links().iter().any(|own| own.link == last.link))
+            {
+                witness.epochs = EpochChain::default();
+            }
             transaction = transaction.put(keys::PENDING_WITNESS, witness.to_bytes());
         }
         // A recovery from a state before the retirement undoes it.
@@ -232,10 +240,7 @@ fn build_schedule(task: &Task, open_round: RoundNumber) -> Schedule {
 }
 
 fn put_links(transaction: Transaction, task: &Task, pending: Option<&LinkRequest>) -> Transaction {
-    let record = LinkRecord {
-        chain: task.to_chain(),
-        pending: pending.cloned(),
-    };
+    let record = LinkRecord::new(task.to_chain(), pending.cloned());
     transaction.put(keys::LINKS, record.to_bytes())
 }
 

@@ -36,7 +36,7 @@ fn no_format_changes_without_its_version() {
         actual,
         [
             "schedule record 9: 93bf53ff",
-            "link record 2: 66d6aab3",
+            "link record 3: cb38812a",
             "clock record 5: 523688e3",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",

@@ -7,14 +7,16 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Digest, Document, EpochChain, Hashable, LinkKind, LinkProposal, Task, Trust,
+    DecodeError, Digest, Document, EpochChain, Hashable, LinkKind, LinkProposal, SignedLink, Task,
+    Trust,
 };
-use onesum_quorum::{LinkRequest, Quorum};
+use onesum_quorum::{LinkRequest, Quorum, RecoveryBase};
 use onesum_storage::{Record, Version};
 use parking_lot::Mutex;
 
 use super::versioned::Versioned;
 use crate::error::{Result, StateError};
+use crate::format::decode_with_optional_field;
 use crate::task_record::TaskRecord;
 
 /// The value of `head/links`.
@@ -22,14 +24,84 @@ use crate::task_record::TaskRecord;
 pub struct LinkRecord {
     /// The verified links, or an earlier release's epochs.
     pub chain: EpochChain,
-    /// The request that the chain lacks.
-    pub pending: Option<LinkRequest>,
+    /// The request that the chain lacks. A recovery's has no link that `chain` has at the same index, since
+    /// two copies of a long chain do not fit one transaction.
+    pending: Option<LinkRequest>,
+    /// The indexes of those links, in the request's state and in its extension.
+    omitted_indexes: Option<[Vec<u32>; 2]>,
+}
+
+impl LinkRecord {
+    /// Combines the verified `chain` with the request that it lacks.
+    pub fn new(chain: EpochChain, mut pending: Option<LinkRequest>) -> Self {
+        let mut indexes = 0..;
+        let omitted_indexes = get_base_links(&mut pending).map(|lists| {
+            lists.map(|links| {
+                let mut omitted_indexes = Vec::new();
+                for (link, index) in std::mem::take(links).into_iter().zip(&mut indexes) {
+                    match chain.links().get(index as usize) == Some(&link) {
+                        true => omitted_indexes.push(index),
+                        false => links.push(link),
+                    }
+                }
+                omitted_indexes
+            })
+        });
+        Self {
+            chain,
+            pending,
+            omitted_indexes,
+        }
+    }
+
+    /// Whether a genesis, a recovery or a roster change is unfinished.
+    pub fn has_pending_link(&self) -> bool {
+        self.pending.is_some()
+    }
+
+    /// Returns the arguments of [`Self::new`], or `None` if an omitted index is invalid.
+    fn into_parts(mut self) -> Option<(EpochChain, Option<LinkRequest>)> {
+        let lists = get_base_links(&mut self.pending).into_iter().flatten();
+        let mut first_index = 0;
+        for (links, omitted_indexes) in lists.zip(self.omitted_indexes.iter().flatten()) {
+            if omitted_indexes.len() > self.chain.links().len() {
+                return None;
+            }
+            for &index in omitted_indexes {
+                let offset = (index as usize).checked_sub(first_index)?;
+                let link = self.chain.links().get(index as usize)?;
+                (offset <= links.len()).then(|| links.insert(offset, link.clone()))?;
+            }
+            first_index += links.len();
+        }
+        Some((self.chain, self.pending))
+    }
+}
+
+/// Returns the links that a pending recovery continues: those of its state, and those after them.
+fn get_base_links(pending: &mut Option<LinkRequest>) -> Option<[&mut Vec<SignedLink>; 2]> {
+    match pending.as_mut()? {
+        LinkRequest::Recovery {
+            base:
+                RecoveryBase::State {
+                    certified,
+                    extension,
+                    ..
+                },
+            ..
+        } => Some([&mut certified.links, &mut extension.links]),
+        _ => None,
+    }
 }
 
 impl Document for LinkRecord {
     const NAME: &'static str = "link record";
     const MAGIC: [u8; 4] = *b"1SLL";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_with_optional_field(bytes)
+    }
 }
 
 /// One verified version of the ledger's links.
@@ -147,7 +219,11 @@ impl LedgerTrust {
         {
             return Ok(Arc::clone(links));
         }
-        let LinkRecord { chain, pending } = Versioned::decode(record)?.value;
+        let parts = Versioned::<LinkRecord>::decode(record)?.value.into_parts();
+        let (chain, pending) = parts.ok_or_else(|| StateError::CorruptRecord {
+            key: record.key.clone(),
+            reason: "omitted_indexes does not match the chain".into(),
+        })?;
         let trust = self.0.file_trust.with_epochs(&chain)?;
         let epoch_digest = compute_epoch_digest(&trust.task, pending.as_ref());
         if *self.0.epoch_digest.get_or_init(|| epoch_digest) != epoch_digest {
