@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use onesum_client::{
@@ -40,7 +41,8 @@ pub(crate) struct Client {
     file_trust: Arc<onesum_protocol::Trust>,
     /// The task's, with the specs that it had when it was found.
     pub trust: Arc<onesum_protocol::Trust>,
-    is_found_by_name: bool,
+    /// Only unpickling changes it.
+    is_found_by_name: AtomicBool,
     urls: Vec<Url>,
     options: ClientOptions,
     thread_count: NonZeroUsize,
@@ -623,15 +625,24 @@ impl Client {
         keywords.set_item("thread_count", self.thread_count.get())?;
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
         keywords.set_item("delegate_key", &self.delegate_key_path)?;
-        let task = &self.trust.task;
-        keywords.set_item("task", task.definition().map(|_| task.id().to_string()))?;
-        Ok((
-            (
-                Trust::from_file_trust(Arc::clone(&self.file_trust)),
-                self.urls(),
-            ),
-            keywords,
-        ))
+        // The task's trust has its specs, so unpickling makes no request.
+        let trust = Trust(Arc::clone(&self.trust), Arc::clone(&self.file_trust));
+        Ok(((trust, self.urls()), keywords))
+    }
+
+    fn __getstate__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        [(
+            "is_found_by_name",
+            self.is_found_by_name.load(Ordering::Relaxed),
+        )]
+        .into_py_dict(py)
+    }
+
+    fn __setstate__(&self, state: &Bound<'_, PyAny>) -> PyResult<()> {
+        let is_found_by_name = state.get_item("is_found_by_name")?.extract()?;
+        (self.is_found_by_name).store(is_found_by_name, Ordering::Relaxed);
+        *self.inner.lock() = ProcessLocal::EMPTY;
+        Ok(())
     }
 
     fn __repr__(&self) -> String {
@@ -650,7 +661,7 @@ impl Client {
     ) -> PyResult<Self> {
         let client = Self {
             file_trust: Arc::clone(&trust),
-            is_found_by_name: false,
+            is_found_by_name: false.into(),
             delegate_key_path,
             trust,
             urls,
@@ -669,7 +680,10 @@ impl Client {
             let (trust, urls) = (Arc::clone(&self.file_trust), self.urls.clone());
             onesum_client::Client::with_options(trust, urls, self.options.clone())
                 .and_then(|first| {
-                    first.with_task_trust((*self.trust).clone(), self.is_found_by_name)
+                    first.with_task_trust(
+                        (*self.trust).clone(),
+                        self.is_found_by_name.load(Ordering::Relaxed),
+                    )
                 })
                 .into_py_result()
         };
@@ -700,7 +714,7 @@ impl Client {
         Ok(Self {
             file_trust: Arc::clone(&self.file_trust),
             trust: Trust::for_versions(&self.file_trust, versions)?.0,
-            is_found_by_name,
+            is_found_by_name: is_found_by_name.into(),
             urls: self.urls.clone(),
             options: self.options.clone(),
             thread_count: self.thread_count,

@@ -124,6 +124,18 @@ def test_the_manual_s_device_continues_if_another_process_has_joined_its_round(
     client.submit.assert_called_once()
 
 
+def test_the_manual_s_device_sends_no_zero_update_in_place_of_a_repeated_one(
+    cluster: onesum.LocalCluster, device: onesum.Device, sample: dict[str, Any]
+) -> None:
+    client = MagicMock(wraps=cluster.client, wait_for_upload_time=MagicMock())
+    cluster.client.publish_model(2, MODEL)
+    for round_number, member_count in [(1, 1), (2, 0)]:
+        while client.submit.call_count < round_number:
+            sample["join_round"](client, SCHEMA, device, lambda *_: {"weight": TENSORS["weight"]})
+        cluster.close_round()
+        assert cluster.client.fetch_result(round_number, timeout=120).member_count == member_count
+
+
 def run_command(cluster, *arguments):
     options = ["--trust", cluster.directory / "trust.toml", f"--url={cluster.client.urls[0]}"]
     command = [sys.executable, "-m", "onesum", *arguments, *options]

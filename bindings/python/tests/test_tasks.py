@@ -226,3 +226,16 @@ def test_a_device_enrols_with_the_enrolment_server(tmp_path: Path) -> None:
             assert enroll(token=token).id == enroll().id == onesum.Device(path).id
         finally:
             server.kill()
+
+
+def test_a_created_task_s_client_is_unpickled_without_a_request(
+    cluster: onesum.LocalCluster,
+) -> None:
+    cluster.create_task("pickled", 3)
+    client = connect_phone(cluster, "pickled")
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        dead_url = f"http://127.0.0.1:{unused.getsockname()[1]}"
+        offline = onesum.Client(client.trust, dead_url, retry_timeout=0)
+        assert pickle.loads(pickle.dumps(offline)).trust == client.trust
+    assert pickle.loads(pickle.dumps(client)).__getstate__() == {"is_found_by_name": True}

@@ -31,7 +31,8 @@ impl Client {
         options: &CheckInOptions,
     ) -> Result<CheckIn, ClientError> {
         let client = self.with_device(Arc::clone(&store));
-        let (mut schedule, options) = (client.fetch_cached_schedule().await?, *options);
+        let (schedule, options) = (client.fetch_cached_schedule().await, *options);
+        let mut schedule = client.settle_if_retired(schedule).await?;
         if schedule.needs_confirmation {
             client.confirm_service().await;
         }
@@ -86,14 +87,28 @@ impl Client {
         digest: ModelDigest,
     ) -> Result<ModelFile, ClientError> {
         let path = &build_model_file_path(round, digest);
-        let max_bytes = compute_max_model_size(self.get_latest_trust().task.for_round(round));
+        let get_max_bytes =
+            || compute_max_model_size(self.get_latest_trust().task.for_round(round));
         let verify =
             move |bytes| (ModelFile::from_bytes(bytes).ok()).filter(|file| file.digest() == digest);
         let download = |urls: Aggregators| async move {
-            urls.download_and_verify(path, max_bytes, verify).await
+            urls.download_and_verify(path, get_max_bytes(), verify)
+                .await
         };
-        self.fetch_cacheable(self.aggregators.clone(), download)
-            .await
+        let max_bytes = get_max_bytes();
+        let result = self
+            .fetch_cacheable(self.aggregators.clone(), download)
+            .await;
+        // A reshape that the client has not seen may have raised the limit.
+        if result.as_ref().is_err_and(ClientError::has_oversized_reply) {
+            self.refresh_specs().await;
+            if get_max_bytes() > max_bytes {
+                return self
+                    .fetch_cacheable(self.aggregators.clone(), download)
+                    .await;
+            }
+        }
+        result
     }
 
     /// Sleeps until the upload time of `selection`, however long training took. It checks in again, so

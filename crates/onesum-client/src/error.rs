@@ -210,6 +210,13 @@ impl ClientError {
         }
     }
 
+    /// Whether some URL has failed with [`RequestError::TooLarge`].
+    #[cfg(feature = "network")]
+    pub(crate) fn has_oversized_reply(&self) -> bool {
+        matches!(self, Self::RequestsFailed(failures)
+            if failures.iter().any(|failure| matches!(failure.error, RequestError::TooLarge(_))))
+    }
+
     /// Whether this error of an `OutcomeFollower` says that its next round has no
     /// outcome, yet or for good.
     pub fn is_end_of_chain(&self) -> bool {

@@ -23,9 +23,8 @@ use crate::result::{
     check_receipt, find_previous_round, get_abort_reason, requires_inclusion_proof, verify_proof,
 };
 use crate::{
-    Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, UrlFailure,
-    Wait, check_round_status, find_unlinked_round, verify_outcome_reply,
-    verify_witnessed_outcome_reply,
+    Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
+    check_round_status, find_unlinked_round, verify_outcome_reply, verify_witnessed_outcome_reply,
 };
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
@@ -375,13 +374,9 @@ impl Client {
         };
         let path = &build_sum_path(outcome.outcome().round());
         let result = (self.download_file(path, digest, outcome.max_result_size())).await;
-        let is_too_large =
-            |failure: &UrlFailure| matches!(failure.error, RequestError::TooLarge(_));
         match (&result, outcome.locate_index()) {
             // If the replicas have certified that size, the index or a row proves the fraud.
-            (Err(ClientError::RequestsFailed(failures)), Some(range))
-                if failures.iter().any(is_too_large) =>
-            {
+            (Err(error), Some(range)) if error.has_oversized_reply() => {
                 match self.download_certified_size(outcome, range).await {
                     Ok(size) if size > outcome.max_result_size() => {
                         self.download_file(path, digest, size).await

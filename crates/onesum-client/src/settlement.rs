@@ -8,7 +8,10 @@ use onesum_runtime::run_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::submit::load_history;
-use crate::{Client, ClientError, Evidence, MAX_EVIDENCE_REQUEST_COUNT, Settlement, Wait};
+use crate::{
+    Client, ClientError, Evidence, MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, Settlement,
+    Wait,
+};
 
 impl Client {
     /// Records the refusal of the upload of `entry_digest`, if `error` has one for its size.
@@ -23,6 +26,19 @@ impl Client {
             (self.record_settlement(Settlement::SizeRefusal(entry_digest))).await?;
         }
         Ok(())
+    }
+
+    /// Passes on `result`, which has the open round or the schedule. A retired task has neither, so its attempts are
+    /// settled before that error.
+    pub(crate) async fn settle_if_retired<T>(
+        &self,
+        result: Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::TaskRetired)) {
+            let end = RoundNumber(u64::MAX);
+            Box::pin(self.settle_attempts(end, end, MAX_SETTLEMENT_TIME)).await?;
+        }
+        result
     }
 
     /// Fetches the device's [missing evidence](crate::History::list_missing_evidence) for up to `max_time`,

@@ -297,7 +297,9 @@ impl Client {
     /// Fetches the open round and checks its announcement against the trust file, and against the
     /// witness of the [device](Self::with_device).
     pub async fn fetch_open_round(&self) -> Result<OpenRound, ClientError> {
-        let open = self.fetch_and_witness_round().await?;
+        let open = self
+            .settle_if_retired(self.fetch_and_witness_round().await)
+            .await?;
         let (pending_round, max_time) = (open.pending_round(), open.compute_settlement_time());
         let delay = (self.settle_attempts(pending_round, open.round.number(), max_time)).await?;
         Ok(open.subtract_age(delay))

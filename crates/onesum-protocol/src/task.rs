@@ -187,7 +187,12 @@ impl Task {
     /// Returns this task with the last of `versions`. `self` must have its original spec.
     pub(crate) fn with_versions(&self, versions: Arc<Versions>) -> Self {
         let mut variants = vec![self.clone()];
-        variants.extend(versions.shapes.iter().map(|shape| self.with_shape(shape)));
+        // A reshape follows the migration, whose link a version 2 task may not know yet. The rounds of that
+        // version are verified with the original spec: see `for_descriptor`.
+        variants.extend(versions.shapes.iter().map(|shape| match self.version() {
+            Version::V1 => self.clone(),
+            Version::V2 | Version::V3 => self.apply_shape(shape),
+        }));
         let latest = variants.pop().unwrap_or_else(|| self.clone());
         Self(Arc::new(TaskData {
             versions,
@@ -211,9 +216,13 @@ impl Task {
 
     pub(crate) fn with_shape(&self, shape: &Shape) -> Self {
         // The rounds of an earlier release had the trust file's parameters.
-        if self.version() != Version::V3 {
-            return self.clone();
+        match self.version() {
+            Version::V1 | Version::V2 => self.clone(),
+            Version::V3 => self.apply_shape(shape),
         }
+    }
+
+    fn apply_shape(&self, shape: &Shape) -> Self {
         Self(Arc::new(TaskData {
             parameters: TaskParameters {
                 first_round: self.parameters().first_round,

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `ROUND.selection` | Once the reservation is granted | Once the app knows of the receipt |
 //! | `ROUND.change` | After training | With the selection |
-//! | `ROUND.repeated` | Before the change is replaced by zero | With the round |
+//! | `ROUND.repeated` | By release 0.5, before it replaced a change by zero | With the round |
 //! | `ROUND.upload` | Before the upload's first request | With the round, once the app knows of its check |
 //! | `ROUND.failed` | Once the app knows of a wrong result | With the round, after further such rounds |
 
@@ -18,7 +18,7 @@ use crate::{OnesumError, Participant, UploadInfo, UploadStatus};
 
 const SELECTION_KIND: &str = "selection";
 pub(super) const CHANGE_KIND: &str = "change";
-pub(super) const REPEATED_KIND: &str = "repeated";
+const REPEATED_KIND: &str = "repeated";
 const FAILED_KIND: &str = "failed";
 
 const MAX_SELECTION_BYTES: usize = 4 << 10;
@@ -80,11 +80,7 @@ pub(super) fn write_selection(participant: &Participant, selection: &Selection) 
     Ok((participant.store).write(selection.round, SELECTION_KIND, &bytes)?)
 }
 
-pub(super) fn write_marker(
-    participant: &Participant,
-    round: RoundNumber,
-    kind: &str,
-) -> Result<()> {
+fn write_marker(participant: &Participant, round: RoundNumber, kind: &str) -> Result<()> {
     let _lock = participant.lock_directory()?;
     Ok(participant.store.write(round, kind, &[])?)
 }

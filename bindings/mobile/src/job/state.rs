@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use onesum_client::{FileLock, add_jitter, lock_file, read_file};
-use onesum_protocol::Digest;
+use onesum_protocol::{Digest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
 use super::FailureCause;
@@ -31,6 +31,8 @@ pub(super) struct JobState {
     pub(super) failure_count: u32,
     /// The aggregator of the latest request for an unfinished upload, which may hold part of it.
     pub(super) url_index: Option<usize>,
+    /// The task and the latest round for which training has given nothing to upload.
+    pub(super) empty_round: Option<(Digest, RoundNumber)>,
 }
 
 impl JobState {

@@ -183,12 +183,14 @@ impl Change {
         self.header.training_token.clone()
     }
 
-    /// A repeated change gets the weight 0, which encodes zero.
+    pub(super) fn has_weight(&self) -> bool {
+        self.header.weight > 0
+    }
+
     pub(super) fn encode_update(
         &self,
         participant: &Participant,
         round: RoundNumber,
-        is_repeated: bool,
     ) -> Result<QuantizedUpdate> {
         let tensors = (self.file.parse_tensors())
             .and_then(|raw| {
@@ -197,8 +199,7 @@ impl Change {
                     .collect::<Result<Vec<_>, _>>()
             })
             .map_err(|error| OnesumError::InvalidUpdate(error.to_string()))?;
-        let weight = if is_repeated { 0 } else { self.header.weight };
-        let metrics = self.header.decode_metrics();
+        let (weight, metrics) = (self.header.weight, self.header.decode_metrics());
         participant.encode_update(round, &tensors, &metrics, weight, self.header.model)
     }
 }

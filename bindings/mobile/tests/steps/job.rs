@@ -21,6 +21,16 @@ pub fn build_saved_event(round: u64, is_repeated: bool) -> JobEvent {
     }
 }
 
+fn train_with_other_data(training: &onesum_mobile::Training) -> Result<(), String> {
+    let change = generate_tensor(ELEMENT_COUNT, 10);
+    (training.set_change_bytes(
+        TENSOR_NAME.into(),
+        DataType::Float32,
+        bytemuck::cast_slice(&change),
+    ))
+    .map_err(|error| error.to_string())
+}
+
 impl Job {
     pub fn create() -> Self {
         Self::new(App::create_unenrolled())
@@ -140,7 +150,13 @@ fn a_round_that_closes_before_the_upload_is_skipped_and_the_next_one_is_joined()
         job.complete_run();
         assert!(matches!(job.events[0], JobEvent::Skipped { round: 2, .. }));
         // An update that was prepared belongs to its round.
-        assert_eq!(job.events[1..], [build_saved_event(3, kind == "upload")]);
+        match kind {
+            "upload" => assert!(matches!(
+                job.events[1..],
+                [JobEvent::Skipped { round: 3, .. }]
+            )),
+            _ => assert_eq!(job.events[1..], [build_saved_event(3, false)]),
+        }
         assert_eq!(
             job.list_round_files()
                 .iter()
@@ -151,12 +167,41 @@ fn a_round_that_closes_before_the_upload_is_skipped_and_the_next_one_is_joined()
 }
 
 #[test]
-fn a_pending_result_delays_no_round_and_a_repeated_change_is_replaced_by_zero() {
+fn a_pending_result_delays_no_round() {
     let mut job = Job::create_saved();
     job.open_next_round();
+    job.train = train_with_other_data;
     job.complete_run();
-    assert_eq!(job.events, [build_saved_event(3, true)]);
+    assert_eq!(job.events, [build_saved_event(3, false)]);
     assert_eq!(job.count_requests("GET", "/outcome"), 0);
+}
+
+#[test]
+fn without_noise_a_repeated_or_weightless_change_does_not_count_towards_the_floor() {
+    let train_without_data: fn(&_) -> _ = |training| {
+        train_with_other_data(training)?;
+        training.set_weight(0);
+        Ok(())
+    };
+    for train in [train_model, train_without_data] {
+        let mut job = Job::create_saved();
+        job.open_next_round();
+        job.train = train;
+        // The second run does not train for that round again.
+        for _ in 0..2 {
+            assert!(job.complete_run() > Duration::from_secs(60));
+        }
+        assert!(matches!(
+            job.take_events()[..],
+            [JobEvent::Skipped { round: 3, .. }]
+        ));
+        assert_eq!((job.uploads.len(), job.training_count), (1, 2));
+
+        job.open_next_round();
+        job.train = train_with_other_data;
+        job.complete_run();
+        assert_eq!(job.events, [build_saved_event(4, false)]);
+    }
 }
 
 #[test]
@@ -367,6 +412,7 @@ fn no_damaged_file_stops_the_job() {
         job.complete_run();
         if kind == "upload" {
             job.open_next_round();
+            job.train = train_with_other_data;
             job.complete_run();
         }
         assert!(
@@ -431,9 +477,10 @@ fn a_job_leaves_a_lost_task_with_its_pending_upload() {
     for _ in 0..2 {
         job.expect_failure(FailureCause::Unavailable, "");
     }
+    job.train = train_with_other_data;
     job.complete_run();
     assert!(matches!(job.events[0], JobEvent::Skipped { round: 2, .. }));
-    assert_eq!(job.events[1..], [build_saved_event(ROUND.0, true)]);
+    assert_eq!(job.events[1..], [build_saved_event(ROUND.0, false)]);
 }
 
 #[test]

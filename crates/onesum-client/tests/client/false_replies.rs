@@ -233,7 +233,7 @@ pub fn encode_check_in(mock: &Mock, open_round: RoundNumber) -> Fault {
         selection_ppm: SELECT_ALL_PPM,
     });
     let reply = CheckInReply {
-        spec_version: 1,
+        spec_version: mock.fixture.trust.task.spec_version(),
         needs_confirmation: false,
         task_digest: mock.fixture.trust.task.digest(),
         has_models: false,

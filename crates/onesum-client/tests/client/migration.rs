@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use onesum_client::{
     Bundle, ClientError, DeviceFile, DeviceStore, MemoryDevice, PreparedUpload, RollbackError,
-    RowCheck, SampleKey, UploadTicket, Wait, WitnessStore, load_latest_trust, npy, prepare_upload,
-    read_receipt_file, read_trust_file, record_progress, verify_outcome,
+    RowCheck, SampleKey, SubmitOptions, UploadTicket, Wait, WitnessStore, load_latest_trust, npy,
+    prepare_upload, read_receipt_file, read_trust_file, record_progress, verify_outcome,
 };
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
@@ -14,7 +14,8 @@ use onesum_protocol::{Credential, Document, ModelDigest, RoundNumber, legacy};
 use onesum_testing::extract_fixture;
 use tempfile::TempDir;
 
-use crate::mock::Mock;
+use crate::false_replies::encode_check_in;
+use crate::mock::{Deployment, Mock};
 use crate::witness::{expect_rollback, submit_value};
 
 fn build_old_service() -> Arc<Mock> {
@@ -244,5 +245,45 @@ fn a_device_file_of_release_0_4_keeps_its_history_budget_and_witness() {
             let update = npy::read_update(&resolve("updates/3-0.npy"), &trust.task).unwrap();
             assert_update_is_used(&device, &update);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trust_file_from_before_the_migration_follows_a_reshape() {
+    let (old, directory) = (build_old_service(), TempDir::new().unwrap());
+    let legacy_round = old.abort_round().round();
+    let migrated = migrate(&old, 1, 2);
+    let mock = migrated.append_link(1, |_| {
+        (migrated.fixture).reshape_task(2, |spec| spec.dimension = 3)
+    });
+    mock.inject_always("/check-in", encode_check_in(&mock, RoundNumber(2)));
+    let deployment = Deployment::new([&mock]);
+
+    // Each call is the first of its client, which has no link.
+    deployment.build_client().fetch_schedule().await.unwrap();
+    let (client, options) = (deployment.build_client(), SubmitOptions::default());
+    (client
+        .submit(mock.build_device(), vec![2; 3], &options)
+        .await)
+        .unwrap();
+    for (round, dimension) in [(legacy_round, 1), (mock.abort_round().round(), 3)] {
+        let (auditor, path) = (deployment.build_client(), directory.path().join("bundle"));
+        assert!(auditor.refresh_specs().await);
+        let (_, bundle) = (auditor.audit_round(round, None, Wait::NonBlocking).await).unwrap();
+        (bundle.write(&path, &auditor.get_latest_trust().task)).unwrap();
+        let trust = Bundle::read_trust(&path, &old.fixture.trust, "default").unwrap();
+        let result = Bundle::read(&path, &trust.task)
+            .unwrap()
+            .audit(&trust, None);
+        assert_eq!(
+            result
+                .unwrap()
+                .outcome
+                .round()
+                .task()
+                .parameters()
+                .dimension,
+            dimension
+        );
     }
 }

@@ -270,3 +270,22 @@ async fn a_device_at_its_budget_waits_for_the_outcome_of_a_closed_round() {
     });
     assert_eq!(report.unwrap().receipt.statement.round.0, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_round_of_a_retired_task_is_refunded() {
+    for is_check_in in [true, false] {
+        let phone = Phone::new(2.0);
+        phone.submit_value(0.1).await.unwrap();
+        phone.mock.abort_round();
+        for pattern in ["/check-in", "/current"] {
+            (phone.mock).inject_always(pattern, Fault::Reject(ErrorCode::TaskRetired, None));
+        }
+        let (client, device) = (phone.mock.build_client(1), Arc::new(phone.file.clone()));
+        let result = match is_check_in {
+            true => (client.check_in(device, &Default::default()).await).map(drop),
+            false => phone.submit_value(0.2).await.map(drop),
+        };
+        assert_eq!(result.unwrap_err().code(), Some(ErrorCode::TaskRetired));
+        assert_eq!(phone.file.compute_spent_privacy().unwrap().zcdp, 0.0);
+    }
+}

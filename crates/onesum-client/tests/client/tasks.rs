@@ -478,3 +478,13 @@ async fn a_minimum_separation_applies_per_task_and_skips_no_gap() {
     submit_value(&first, &device, 3).await.unwrap();
     expect_too_soon(&first.recover(4, 1), 4, 5).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_client_fetches_the_model_of_a_task_that_has_grown() {
+    let mock = reshape_task(&Mock::new(1), 1, |spec| spec.dimension = 1_500_000);
+    let model = onesum_client::ModelFile::from_bytes(vec![7_u8; 6_000_000]).unwrap();
+    mock.inject_always("/models/", Fault::Answer(200, model.as_bytes().to_vec()));
+    let client = Deployment::new([&mock]).build_client();
+    let fetched = client.fetch_model(RoundNumber::FIRST, model.digest()).await;
+    assert_eq!(fetched.unwrap().digest(), model.digest());
+}

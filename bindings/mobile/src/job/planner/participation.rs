@@ -8,10 +8,11 @@ use onesum_protocol::{ModelDigest, RoundNumber};
 use super::{Action, Activity, FAILED_RUNS_BEFORE_TASK_SEARCH, Planner};
 use crate::check_in::ScheduleReply;
 use crate::error::Result;
-use crate::job::rounds::{CHANGE_KIND, REPEATED_KIND, Stage, list_stages, write_marker};
+use crate::job::rounds::{CHANGE_KIND, Cleanup, Stage, list_stages};
 use crate::job::training::Change;
 use crate::operation::Operation;
-use crate::{ModelFile, OnesumError, OpenRound, Training};
+use crate::participant::get_task_id;
+use crate::{JobEvent, ModelFile, OnesumError, OpenRound, Training};
 
 impl Planner {
     /// Checks a finished round, or else checks in.
@@ -35,6 +36,15 @@ impl Planner {
             if self.joined_round == Some(round) {
                 return Ok(self.finish_run(schedule.draw_outcome_wait(round)));
             }
+        }
+        if let Some((task_id, round)) = self.state.get_state().empty_round
+            && task_id == get_task_id(&self.participant.trust)
+        {
+            // One run trains for one round.
+            if self.has_trained && self.joined_round.is_none() {
+                return Ok(self.finish_run(schedule.draw_outcome_wait(round)));
+            }
+            reply.schedule.exclude_rounds(round);
         }
         // A scheduler starts a run late, so the upload must start within this one.
         let max_upload_in = (self.limit.measure_remaining()).saturating_sub(self.limit.total / 10);
@@ -108,24 +118,41 @@ impl Planner {
             participant.store.delete(round, CHANGE_KIND)?;
             return self.plan_action();
         };
-        let prepare = |is_repeated| {
-            let update = change.encode_update(participant, round, is_repeated)?;
-            participant.prepare_update(open, &update, Some(change.get_training_token()))
-        };
-        let step = match prepare(participant.store.contains(round, REPEATED_KIND)) {
-            // Absence from the round would reveal the repetition. With noise, the client does this by itself.
-            Err(OnesumError::UpdateReused(_)) => {
-                write_marker(participant, round, REPEATED_KIND)?;
-                prepare(true)?
-            }
-            // The announced deadline has passed during the encoding.
-            Err(OnesumError::NotSelected(_)) if open.get_remaining_time().is_zero() => {
-                return self.request_schedule(draw_outage_pause());
-            }
-            step => step?,
-        };
+        let has_noise = participant
+            .load_round_schema(round)?
+            .parameters()
+            .noise_multiplier
+            > 0.0;
+        if !has_noise && !change.has_weight() {
+            return Ok(self.skip_empty_round(round, "the change has the weight 0".into()));
+        }
+        let update = change.encode_update(participant, round)?;
+        let step =
+            match participant.prepare_update(open, &update, Some(change.get_training_token())) {
+                // With noise, the client sends zero with fresh noise instead of this error.
+                Err(OnesumError::UpdateReused(reason)) => {
+                    return Ok(self.skip_empty_round(round, reason));
+                }
+                // The announced deadline has passed during the encoding.
+                Err(OnesumError::NotSelected(_)) if open.get_remaining_time().is_zero() => {
+                    return self.request_schedule(draw_outage_pause());
+                }
+                step => step?,
+            };
         self.set_activity(Activity::Upload(round));
         self.follow_step(step)
+    }
+
+    /// Stays out of `round`. A zero update without noise would count towards `min_member_count` and hide nothing,
+    /// so the sum could be one other device's update.
+    fn skip_empty_round(&mut self, round: RoundNumber, reason: String) -> Action {
+        let task_id = get_task_id(&self.participant.trust);
+        (self.state).update_state(|state| state.empty_round = Some((task_id, round)));
+        let event = JobEvent::Skipped {
+            round: round.0,
+            reason,
+        };
+        self.report_event(event, Cleanup::DeleteRound(round))
     }
 }
 
