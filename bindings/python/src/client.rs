@@ -626,8 +626,7 @@ impl Client {
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
         keywords.set_item("delegate_key", &self.delegate_key_path)?;
         // The task's trust has its specs, so unpickling makes no request.
-        let trust = Trust(Arc::clone(&self.trust), Arc::clone(&self.file_trust));
-        Ok(((trust, self.urls()), keywords))
+        Ok(((self.get_trust(py)?, self.urls()), keywords))
     }
 
     fn __getstate__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
