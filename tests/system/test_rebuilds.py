@@ -1,6 +1,5 @@
 """Every host is lost after interrupted and unusual changes, and the rebuild is interrupted too."""
 
-import json
 import shutil
 import subprocess
 import tomllib
@@ -10,26 +9,8 @@ import pytest
 
 from deployment import BINARY, FIRST_RECOVERED_ROUND, STORE_NAMES, edit_file, wait_until
 from pods import NAMESPACES, SET_USER, PodDeployment
-from supervised import SERVER_ROLES, SupervisedDeployment, format_hosts
-
-HOST_ROLES = 3 * [SERVER_ROLES] + 4 * [["enclave"]]
-
-
-def start_hosts(create_deployment, subnet):
-    hosts = format_hosts(HOST_ROLES, subnet)
-    return create_deployment(hosts=hosts, deployment_type=SupervisedDeployment).start_service()
-
-
-def fetch_status(deployment):
-    return json.loads(deployment.fetch_path("/v1/status")[1])
-
-
-def kill_waiting_command(deployment, command, *arguments):
-    """Kills the command when it asks for its hosts' updates."""
-    command = [BINARY, command, deployment.directory, *arguments]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        next(line for line in process.stdout if "`onesum update-host`" in line)
-        process.kill()
+from seven_hosts import HOST_ROLES, fetch_status, kill_waiting_command, start_hosts
+from supervised import format_hosts
 
 
 def lose_hosts(deployment):

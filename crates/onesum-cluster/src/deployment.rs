@@ -141,6 +141,7 @@ impl Deployment {
         let admin = Admin::connect(&connection.access).await?;
         let ledger = admin.verify_ledger().await?;
         let map = ledger.fetch_map().await?;
+        self.require_bucket_access(&map)?;
         let is_removed = |node: &Placement| {
             node.role == Role::Store && !map.stores.contains_key(&node.get_store_id())
         };

@@ -5,6 +5,7 @@
 //! with its permit. Activation, which requires that, makes it the replicas' binary. Retirement removes every other
 //! measurement. Each step can be repeated, and returns the paths that it wrote.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -52,6 +53,14 @@ impl Deployment {
         match change {
             MeasurementChange::RetireOthers => {
                 require_measurement(&session.admin.inspect_replicas().await?, measurement)?;
+                // An undelivered activation would install a retired binary.
+                let name = layout::ENCLAVE_BINARY_FILE.as_ref();
+                for node in self.spec.topology.select_nodes(Role::Enclave) {
+                    let path = node.resolve_directory(&self.directory).join(name);
+                    if fs::read(path).is_ok_and(|held| held != contents) {
+                        self.write_binary(node, name, &contents, &self.trust)?;
+                    }
+                }
             }
             MeasurementChange::Add if self.spec.topology.has_separate_hosts() => {
                 let staged_path = get_staged_path(layout::ENCLAVE_BINARY_FILE.as_ref());
@@ -92,7 +101,9 @@ impl Deployment {
         }
         let (mut paths, name) = (Vec::new(), layout::ENCLAVE_BINARY_FILE.as_ref());
         for node in self.spec.topology.select_nodes(Role::Enclave) {
-            if !running_indexes.contains(&node.index) {
+            // An earlier activation's undelivered file would replace the binary that the replica runs.
+            let has_file = node.resolve_directory(&self.directory).join(name).exists();
+            if has_file || !running_indexes.contains(&node.index) {
                 paths.push(self.write_binary(node, name, &contents, &self.trust)?);
             }
         }

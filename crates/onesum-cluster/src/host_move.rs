@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use onesum_admin::{Admin, ConfigurationChange, StoreChange};
 use onesum_state::ClusterAccess;
 use onesum_state::retry::RETRY_INTERVAL;
-use onesum_storage::{LedgerConfig, StoreRecord, Zone, replace_etcd_member, set_etcd_peer_url};
+use onesum_storage::{
+    ClusterMap, LedgerConfig, StoreRecord, Zone, replace_etcd_member, set_etcd_peer_url,
+};
 use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
 use url::Url;
@@ -43,7 +45,8 @@ impl Deployment {
         self.check_resolvable(&moved[0].host)?;
         let (mut access, _key_file) = self.configure_access()?;
         let admin = Admin::connect(&access).await?;
-        admin.verify_ledger().await?;
+        let map = admin.verify_ledger().await?.fetch_map().await?;
+        self.require_bucket_access(&map)?;
         if let Some(member) = moved.iter().find(|node| node.role == Role::Etcd) {
             let (endpoints, peer_url) =
                 announce_etcd_member(&admin, &mut access, &spec, member).await?;
@@ -58,7 +61,7 @@ impl Deployment {
         request_step(OperatorStep::UpdateHosts(
             &self.write_move_files(&spec, &moved)?,
         ));
-        if let Some(store) = moved.iter().find(|node| node.role == Role::Store) {
+        if let Some(store) = moved.iter().find(|node| self.serves_store(node, &map)) {
             move_store(&access, store, host.zone.clone(), false).await?;
         }
         self.replace_spec(spec)
@@ -82,9 +85,13 @@ impl Deployment {
         let (mut access, _key_file) = self.configure_access()?;
         let admin = Admin::connect(&access).await?;
         let map = admin.verify_ledger().await?.fetch_map().await?;
-        let nodes = Vec::from_iter(nodes.into_iter().filter(|node| {
-            node.role != Role::Store || map.stores.contains_key(&node.get_store_id())
-        }));
+        if moved.is_some() {
+            self.require_bucket_access(&map)?;
+        }
+        let nodes = Vec::from_iter(
+            (nodes.into_iter())
+                .filter(|node| node.role != Role::Store || self.serves_store(node, &map)),
+        );
         // The new host of an interrupted call keeps its etcd member and its certificates.
         let is_started = self.has_started_replacement(&nodes).await?;
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
@@ -92,7 +99,16 @@ impl Deployment {
                 announce_etcd_member(&admin, &mut access, &spec, member).await?;
             if !is_started {
                 let name = member.get_name();
-                replace_etcd_member(&endpoints, &access.internal_tls, &name, &peer_url).await?;
+                let mut other_urls = Vec::new();
+                for other in spec
+                    .topology
+                    .select_nodes(Role::Etcd)
+                    .filter(|other| *other != member)
+                {
+                    other_urls.extend(NodeAddress::describe(&spec, other)?.peer_url);
+                }
+                let tls = &access.internal_tls;
+                replace_etcd_member(&endpoints, tls, &name, &peer_url, &other_urls).await?;
             }
         }
         if !is_started {
@@ -139,6 +155,27 @@ impl Deployment {
             true => reject(format!("the deployment has no separate host named {name}")),
             false => Ok(nodes),
         }
+    }
+
+    /// Whether `map` has the store server `node`, at its address or at that before the move. Its name is not enough:
+    /// `remove-store` and `set-store` leave the deployment file as it is, and a plan may give the name to a bucket.
+    fn serves_store(&self, node: &Placement, map: &ClusterMap) -> bool {
+        let record = (map.stores.get(&node.get_store_id())).filter(|_| node.role == Role::Store);
+        let Some(StoreRecord { address, .. }) = record else {
+            return false;
+        };
+        let old_node =
+            (self.spec.topology.select_nodes(Role::Store)).find(|old| old.index == node.index);
+        let has_address =
+            |node: &Placement| build_store_address(node).is_ok_and(|own| own == *address);
+        let is_served = old_node.into_iter().chain([node]).any(has_address);
+        if !is_served {
+            tracing::warn!(
+                "{} stays at {address}, which is not on this host",
+                node.get_name()
+            );
+        }
+        is_served
     }
 
     /// Whether one of `nodes` runs at its new address. Fails unless an earlier call has begun to replace that node.

@@ -177,6 +177,7 @@ pub async fn apply_host_update(
     let instructions = [
         layout::MANIFEST_FILE,
         layout::ADDRESSES_FILE,
+        layout::MISSED_RECOVERY_FILE,
         layout::PERMIT_REQUEST_FILE,
     ];
     let is_instruction = |path: &Path| instructions.iter().any(|name| path.ends_with(name));
@@ -208,8 +209,12 @@ pub async fn apply_host_update(
     for node in &manifest::read_manifest(host_directory)? {
         let directory = host_directory.join(&node.name);
         let find_node_file = |name: &str| find_file(&format!("{}/{name}", node.name));
-        if let Some(request) = find_node_file(layout::PERMIT_REQUEST_FILE) {
-            let path = directory.join(layout::PERMIT_REQUEST_FILE);
+        // The second permit replaces the first, but the host's record of the recovery stays.
+        for name in [layout::MISSED_RECOVERY_FILE, layout::PERMIT_REQUEST_FILE] {
+            let Some(request) = find_node_file(name) else {
+                continue;
+            };
+            let path = directory.join(name);
             match permit_request(&directory.join(layout::CONFIG_FILE), &path, request) {
                 // An interrupted call or `onesum permit` may have granted it.
                 Err(ClusterError::Launcher(error @ RecoveryCountPermitted { .. })) => {

@@ -283,6 +283,7 @@ impl NewDeployment {
                 version: layout::FormatVersion::CURRENT,
                 aggregator,
                 topology,
+                buckets: Vec::new(),
             },
             trust,
             ceremony,

@@ -86,6 +86,8 @@ pub(crate) const ETCD_PID_FILE: &str = "policy/etcd.pid";
 pub(crate) const ETCD_JOIN_FILE: &str = "data/replacement";
 /// In a replica's directory of a host's update: a link that the update permits.
 pub(crate) const PERMIT_REQUEST_FILE: &str = "permit-request.bin";
+/// Beside that file: an earlier recovery in which the replica took no part, and which it must follow.
+pub(crate) const MISSED_RECOVERY_FILE: &str = "missed-recovery.bin";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const NEW_REPLICAS_FILE: &str = "new-replicas.toml";

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
-use onesum_storage::{Ledger, LedgerConfig, LedgerError};
+use onesum_storage::{ClusterMap, Ledger, LedgerConfig, LedgerError, StoreAddress};
 use onesum_transport::ClientTls;
 use onesum_transport::pki::CertificateUsage;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -101,6 +101,12 @@ impl Deployment {
         let key_path = PathBuf::from(format!("/proc/self/fd/{}", key_file.as_raw_fd()));
         let directory = files::make_absolute(&self.directory)?;
         let authority_directory = directory.join(layout::AUTHORITY_DIRECTORY);
+        let mut buckets = self.spec.buckets.clone();
+        for bucket in &mut buckets {
+            for path in (bucket.authority.iter_mut()).chain([&mut bucket.secret_access_key_file]) {
+                *path = authority_directory.join(&path);
+            }
+        }
         let access = ClusterAccess {
             trust: directory.join(layout::TRUST_FILE),
             receipt_key: authority_directory.join(layout::RECEIPT_KEY_FILE),
@@ -115,10 +121,24 @@ impl Deployment {
             ledger: self.spec.configure_ledger()?,
             zone: None,
             storage_root: None,
-            buckets: Vec::new(),
+            buckets,
             routes: Default::default(),
         };
         Ok((access, Some(key_file)))
+    }
+
+    /// Fails if this process can write to no store of `map`, which a change of the map needs.
+    pub(crate) fn require_bucket_access(&self, map: &ClusterMap) -> Result<(), ClusterError> {
+        let has_only_buckets =
+            (map.stores.values()).all(|store| matches!(store.address, StoreAddress::Bucket { .. }));
+        if has_only_buckets
+            && self.spec.topology.has_separate_hosts()
+            && self.spec.buckets.is_empty()
+        {
+            let reason = "this command writes to the bucket; copy an aggregator's [[buckets]] table to authority/deployment.toml, and the files that it names to that directory";
+            return Err(ClusterError::InvalidOption(reason.to_owned()));
+        }
+        Ok(())
     }
 
     /// Returns a file with a client certificate and its key. It is in memory, so a killed command

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use onesum_launcher::{Ceremony, measure_binary, record_recovery};
+use onesum_launcher::{Ceremony, LauncherError, measure_binary, record_recovery};
 use onesum_protocol::{LinkKind, PublicKey, ReplicaSet, Roster, Trust};
 use onesum_state::ReplicaAddresses;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use url::Url;
 use crate::files::{self, Mode};
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
+use crate::owners::{read_request, store_request};
 use crate::process::NodeProcess;
 use crate::topology::Placement;
 use crate::{
@@ -109,7 +110,10 @@ impl Deployment {
         let mut urls = self.configure_access()?.0.enclave_urls;
         self.route_replicas(&mut urls, &nodes)?;
         let replicas = match unfinished {
-            Some(replicas) if replicas.iter().map(|replica| &replica.node).eq(&nodes) => replicas,
+            Some(replicas) if replicas.iter().map(|replica| &replica.node).eq(&nodes) => {
+                self.permit_last_recovery(&nodes, &session.admin.read_trust().await?)?;
+                replicas
+            }
             abandoned => {
                 (abandoned.iter().flatten())
                     .try_for_each(|replica| self.delete_node(&replica.node))?;
@@ -203,6 +207,30 @@ impl Deployment {
             )));
         }
         Ok(Some(replicas))
+    }
+
+    /// Lets the replicas of an interrupted call follow the authority's last recovery, which may have happened since.
+    fn permit_last_recovery(&self, nodes: &[Placement], trust: &Trust) -> Result<(), ClusterError> {
+        let path = self.authority_directory.join(layout::RECOVERY_FILE);
+        let request = path.exists().then(|| read_request(&path)).transpose()?;
+        let Some(request) = request.filter(|request| request.is_in_chain(trust)) else {
+            return Ok(());
+        };
+        for directory in nodes
+            .iter()
+            .map(|node| node.resolve_directory(&self.directory))
+        {
+            let secret_path = directory.join(layout::PLATFORM_SECRET_FILE);
+            if !secret_path.exists() {
+                store_request(&directory.join(layout::MISSED_RECOVERY_FILE), &request)?;
+                continue;
+            }
+            match record_recovery(&secret_path, &request.to_proposal()) {
+                Err(LauncherError::RecoveryCountPermitted { .. }) => {}
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     /// Generates the secrets of `nodes`, and durably writes their directories and then their public keys.

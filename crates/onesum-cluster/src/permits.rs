@@ -17,6 +17,7 @@ use onesum_state::retry::RETRY_INTERVAL;
 use tokio::time::sleep;
 
 use crate::files::Mode;
+use crate::owners::read_request;
 use crate::roster_change::RosterChangeFile;
 use crate::spec::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, files, layout};
@@ -118,6 +119,16 @@ impl Deployment {
         }
         let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
         let paths = self.list_node_paths(Role::Enclave, layout::PERMIT_REQUEST_FILE);
+        for (index, path) in (0..).zip(&paths) {
+            let has_missed =
+                |held: LinkRequest| held.to_proposal().absent_indexes().contains(&index);
+            if matches!(request, LinkRequest::RosterChange { .. })
+                && read_request(path).is_ok_and(has_missed)
+            {
+                fs::rename(path, path.with_file_name(layout::MISSED_RECOVERY_FILE))
+                    .map_err(files::map_io_error("rename", path))?;
+            }
+        }
         files::replace_files(&paths, &bytes, Mode::Public)?;
         request_permits(request_path);
         let deadline = Instant::now() + PERMIT_TIMEOUT;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use onesum_storage::LedgerConfig;
+use onesum_storage::{BucketConfig, LedgerConfig};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -17,6 +17,9 @@ pub(crate) struct DeploymentSpec {
     pub version: layout::FormatVersion<6>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
+    /// The operator adds them, for the commands on separate hosts. Paths are relative to the authority's directory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub buckets: Vec<BucketConfig>,
 }
 
 /// The settings that every aggregator starts with, and the round settings of the storage plan.

@@ -41,12 +41,14 @@ pub async fn set_etcd_peer_url(
         .map_err(|status| LedgerError::Unavailable(status.message().to_owned()))
 }
 
-/// Removes the member `name`, whose data is lost, and lets an empty one join at `peer_url`. It can be repeated.
+/// Removes the member `name`, whose data is lost, and lets an empty one join at `peer_url`. It can be repeated,
+/// also with another `peer_url`. `other_peer_urls` are those of the other members.
 pub async fn replace_etcd_member(
     endpoints: &[Url],
     tls: &ClientTls,
     name: &str,
     peer_url: &str,
+    other_peer_urls: &[String],
 ) -> Result<(), LedgerError> {
     const RETRY_DELAY: Duration = Duration::from_millis(500);
     let (cluster, peer_urls) = (
@@ -60,11 +62,17 @@ pub async fn replace_etcd_member(
             .await?
             .members;
         // A member has no name until its first start.
-        if let Some(member) = members.iter().find(|member| member.name == name) {
+        let is_replaced = |member: &&ListedMember| {
+            let is_expected = |url: &String| url == peer_url || other_peer_urls.contains(url);
+            member.name == name
+                || (member.name.is_empty() && !member.peer_urls.iter().any(is_expected))
+        };
+        for member in members.iter().filter(is_replaced) {
             cluster
                 .send_once(MemberRemoveRequest { id: member.id })
                 .await?;
-        } else if members.iter().any(|member| member.peer_urls == peer_urls) {
+        }
+        if (members.iter()).any(|member| !is_replaced(&member) && member.peer_urls == peer_urls) {
             return Ok(());
         }
         cluster
