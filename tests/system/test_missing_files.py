@@ -182,3 +182,86 @@ def test_a_backup_reports_a_damaged_file_only_if_it_has_the_only_copy(start_depl
     deployment.expect_refusal(["backup", deployment.backup], "no intact copy: results/1/")
     expired_list.unlink()
     deployment.run_admin("backup", deployment.backup)
+
+
+def test_a_recovery_returns_the_schema_of_a_task_that_no_backup_has(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_schema_task()
+    deployment.recover_from_backups(deployment.backup)
+    assert deployment.fetch_schema_digest() == SCHEMA.digest
+
+
+def make_unreadable(path):
+    """A read then fails with an error other than that of an absent file."""
+    path.unlink()
+    path.mkdir()
+    (path / ".keep").touch()
+
+
+def flip_bit(path):
+    content = bytearray(path.read_bytes())
+    content[-1] ^= 1
+    path.write_bytes(content)
+
+
+def test_one_unreadable_blob_ends_no_backup_and_no_restore(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.finish_rounds("default", 1)
+    deployment.run_admin("repair")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.finish_rounds("german", 1)
+    deployment.stop_nodes("aggregator")
+    for directory in deployment.backup / "blobs", *deployment.list_disks():
+        make_unreadable(*directory.glob("results/1/*"))
+    complete_backup = shutil.copytree(deployment.backup, deployment.root / "earlier-backup")
+
+    fragments = "no intact copy: results/1/", "rounds 1 to 1 are intact in neither"
+    output = deployment.expect_refusal(["backup", deployment.backup], *fragments)
+    assert "task german: last round 1" in output
+    deployment.replace_stores()
+    deployment.expect_refusal(["restore", complete_backup], *fragments, "task german: last round")
+
+
+def test_repair_rewrites_a_corrupt_copy_of_a_checkpoint(start_deployment):
+    deployment = start_deployment()
+    deployment.submit_update("default")
+    deployment.stop_nodes("aggregator")
+    disks = deployment.list_disks()
+    paths = [path for disk in disks for path in disk.glob("checkpoints/1/*/*")]
+    content = paths[0].read_bytes()
+    flip_bit(paths[0])
+    deployment.run_admin("repair")
+    paths = [path for disk in disks for path in disk.glob("checkpoints/1/*/*")]
+    assert sum(path.read_bytes() == content for path in paths) >= 2
+
+
+def test_a_store_with_a_damaged_blob_is_removed_once_that_loss_is_accepted(create_deployment):
+    deployment = create_deployment(deployment_type=SchemaDeployment)
+    deployment.plan_stores({"store-0": "blobs-0"})
+    deployment.start_service()
+    deployment.finish_rounds("default", 3)
+    flip_bit(*deployment.get_disk("store-0").glob("outcomes/0/1/*"))
+    deployment.run_admin("add-store", "--address", "blobs-1")
+
+    deployment.expect_refusal("remove-store store-0", "--accept-lost-results")
+    output = deployment.run_admin("remove-store", "store-0", "--accept-lost-results")
+    assert "no intact copy: outcomes/0/1/" in output and "store-0 is removed" in output
+    deployment.run_admin("repair")
+
+
+def test_a_backup_that_cannot_copy_still_prunes_every_task(start_deployment):
+    deployment = start_deployment("--retained-rounds", 1)
+    deployment.create_task("german")
+    for _ in range(2):
+        deployment.run_admin("backup", deployment.backup)
+        for task in "default", "german":
+            deployment.finish_rounds(task, 1)
+    assert len(list(deployment.backup.glob("**/results/1/*"))) == 2
+    # This file fails the first write, as a full disk does.
+    (deployment.backup / "blobs/outcomes/0/2").touch()
+    deployment.expect_refusal(["backup", deployment.backup, "--prune"])
+    assert list(deployment.backup.glob("**/results/1/*")) == []
+    (deployment.backup / "blobs/outcomes/0/2").unlink()
+    deployment.run_admin("restore", deployment.backup)

@@ -87,9 +87,13 @@ impl Admin {
         }
     }
 
-    /// Gives the ledger the tasks' records in `history`, which the owners have kept.
-    pub async fn restore_task_records(&self, history: &TaskHistory) -> Result<()> {
-        Ok(history.restore_records(self.get_ledger()).await?)
+    /// Gives the ledger the tasks' records in `history` and their `schemas`, which the owners have kept.
+    pub async fn restore_task_records(
+        &self,
+        history: &TaskHistory,
+        schemas: &[(Digest, Vec<u8>)],
+    ) -> Result<()> {
+        Ok(history.restore_records(self.get_ledger(), schemas).await?)
     }
 
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a

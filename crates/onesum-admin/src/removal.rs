@@ -15,7 +15,8 @@ const DRAIN_DURATION: Duration = Duration::from_secs(5);
 
 impl VerifiedLedger<'_> {
     /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
-    /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
+    /// report lacks a blob whose loss `lost_results` does not accept, the store still drains.
+    /// It is safe during a round, and if the store is lost.
     pub async fn remove_store(
         &self,
         id: StoreId,
@@ -53,7 +54,11 @@ impl VerifiedLedger<'_> {
         tokio::time::sleep(DRAIN_DURATION).await;
         let copied_map = self.fetch_map().await?;
         let report = self.repair_stores(RepairMode::List).await?;
-        if !report.is_complete() {
+        let is_copied = match lost_results {
+            LostResults::Refuse => report.is_complete(),
+            LostResults::Accept => report.has_copied_readable_blobs(),
+        };
+        if !is_copied {
             return Ok(report);
         }
         if must_check && !is_removed(&copied_map) {

@@ -33,7 +33,11 @@ impl VerifiedLedger<'_> {
         for record in self.list_created_tasks().await? {
             let task = self.admin.connect_task(&record).await?;
             let mut report = task.verify_ledger().await?.repair_task(mode).await?;
-            for name in &mut report.unrecoverable {
+            for name in report
+                .unrecoverable
+                .iter_mut()
+                .chain(&mut report.unreadable)
+            {
                 name.directory
                     .insert_str(0, &build_task_prefix(record.compute_id()));
             }
@@ -71,7 +75,7 @@ impl VerifiedLedger<'_> {
         let results = blobs.list(RESULTS).await?;
         let last_round =
             (results.iter().filter_map(parse_round)).fold(head.pending_round(), Ord::max);
-        let mut total = self.repair_checkpoints(mode).await?;
+        let mut total = self.repair_checkpoints().await?;
         for directory in list_archive_directories(blobs, &head.trust.task, last_round).await? {
             let is_needed = |name: &_| needs_repair(&head, name);
             add_report(
@@ -82,15 +86,12 @@ impl VerifiedLedger<'_> {
         Ok(total)
     }
 
-    async fn repair_checkpoints(&self, mode: RepairMode) -> Result<RepairReport> {
-        let check = match mode {
-            RepairMode::List => CopyCheck::Presence,
-            RepairMode::Scrub => CopyCheck::Digest,
-        };
+    /// Reads every copy in any mode: these blobs are few, have only two copies, and no scrubber reads them.
+    async fn repair_checkpoints(&self) -> Result<RepairReport> {
         let store = CheckpointStore::new(self.marks.stores.clone());
         let (mut report, mut absent) = (RepairReport::default(), Vec::new());
         for location in self.list_unfinished_blobs(&store).await? {
-            match store.restore_copies(&location, check).await {
+            match store.restore_copies(&location, CopyCheck::Digest).await {
                 Ok(copied_count) => report.copied_count += copied_count,
                 Err(error) => absent.push((location, error)),
             }
@@ -144,6 +145,7 @@ fn add_report(total: &mut RepairReport, report: RepairReport) {
     total.unreachable_draining_store =
         (total.unreachable_draining_store).or(report.unreachable_draining_store);
     (total.unreachable_backends).extend(report.unreachable_backends);
+    total.unreadable.extend(report.unreadable);
     total.unrecoverable.extend(report.unrecoverable);
 }
 

@@ -29,7 +29,7 @@ use crate::ledger_connection::LedgerConnection;
 use crate::owners::{read_request, store_request};
 use crate::readiness::Prober;
 use crate::storage_plan::build_store_address;
-use crate::task_history::read_task_histories;
+use crate::task_history::{read_task_histories, read_task_schemas};
 use crate::{ClusterError, Deployment, Role, layout};
 
 const HALT_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -185,7 +185,8 @@ impl Deployment {
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;
         for history in &histories {
-            admin.restore_task_records(history).await?;
+            let schemas = read_task_schemas(&self.authority_directory, history)?;
+            admin.restore_task_records(history, &schemas).await?;
         }
         let excluded_stores =
             (self.begin_recovery(admin, access, &request, later_map.as_ref())).await?;

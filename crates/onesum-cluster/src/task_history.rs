@@ -5,13 +5,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use onesum_client::{Client, RequestError};
+use onesum_client::{Client, RequestError, verify_schema_reply};
 use onesum_fs::ignore_not_found;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::catalogue::TaskEntry;
-use onesum_protocol::{Document, TrustAnchor};
+use onesum_protocol::{Digest, Document, TrustAnchor};
 use onesum_quorum::{CertifiedState, VerifiedState};
-use onesum_state::catalogue::{TaskHistory, list_deleted_tasks};
+use onesum_state::catalogue::{TaskHistory, TaskRecord, list_deleted_tasks};
 
 use crate::files::{self, Mode};
 use crate::{ClusterError, layout};
@@ -47,7 +47,64 @@ pub async fn store_task_history(
         ignore_not_found(fs::remove_file(earlier))
             .map_err(files::map_io_error("delete", earlier))?;
     }
+    for record in &history.records {
+        match store_schemas(&authority_directory, client, record).await {
+            // Another task's schema may be lost, which must not fail this task's change.
+            Err(error) if record.compute_id() != entry.task_id => {
+                tracing::warn!(task = record.name(), %error, "cannot keep the task's schema");
+            }
+            result => result?,
+        }
+    }
     Ok(())
+}
+
+/// Keeps each schema that a round of the task of `record` can still have.
+async fn store_schemas(
+    authority_directory: &Path,
+    client: &Client,
+    record: &TaskRecord,
+) -> Result<(), ClusterError> {
+    for digest in record.list_live_schemas() {
+        let path = build_schema_path(authority_directory, digest);
+        if path.exists() {
+            continue;
+        }
+        let task = record.derive_trust(&client.get_latest_trust())?.task;
+        let mut specs = task.list_specs().into_iter();
+        let Some(spec) = specs.find(|spec| spec.parameters().schema_digest == Some(digest)) else {
+            continue;
+        };
+        let schema = (client.fetch_schema(spec).await)
+            .map_err(|error| ClusterError::ChainUnavailable(error.into()))?;
+        if let Some(schema) = schema {
+            files::replace_files(&[path], schema.to_compact_json().as_bytes(), Mode::Public)?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads the intact schemas that [`store_task_history`] has kept for `history`.
+pub(crate) fn read_task_schemas(
+    authority_directory: &Path,
+    history: &TaskHistory,
+) -> Result<Vec<(Digest, Vec<u8>)>, ClusterError> {
+    let mut schemas = Vec::new();
+    for digest in history
+        .records
+        .iter()
+        .flat_map(TaskRecord::list_live_schemas)
+    {
+        let path = build_schema_path(authority_directory, digest);
+        let json = ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))?;
+        let intact = json.filter(|json| verify_schema_reply(digest, 200, json).is_ok());
+        schemas.extend(intact.map(|json| (digest, json)));
+    }
+    Ok(schemas)
+}
+
+fn build_schema_path(authority_directory: &Path, digest: Digest) -> PathBuf {
+    (authority_directory.join(layout::TASK_HISTORY_DIRECTORY)).join(format!("schema-{digest}.json"))
 }
 
 /// Reads what [`store_task_history`] has kept.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{Certificate, Digest, Document, Outcome, RoundNumber, Task};
-use onesum_state::blobs::{OUTCOMES, RESULTS, list_result_names, parse_round};
+use onesum_state::blobs::{LOG_STATES, OUTCOMES, RESULTS, list_result_names, parse_round};
 use onesum_state::catalogue::is_record_superseded;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
@@ -15,6 +15,9 @@ use crate::error::Result;
 
 /// Each copy holds one blob in memory.
 const CONCURRENT_COPY_COUNT: usize = 4;
+
+/// After this many read errors in a row, the source as a whole has failed.
+const MAX_CONSECUTIVE_ERROR_COUNT: usize = 32;
 
 /// What a backup or a restore copied.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +47,8 @@ pub struct BackupReport {
 pub(super) struct Contents {
     pub intact: BTreeSet<BlobName>,
     pub unreadable: Vec<BlobName>,
+    /// The rounds of the `unreadable` blobs whose read failed, so that a copy may still exist.
+    pub failed_rounds: BTreeSet<RoundNumber>,
     /// The intact certificates, of any epoch. Their signatures have not been checked.
     pub certificates: Vec<Certificate<Outcome>>,
     copied_count: usize,
@@ -69,7 +74,7 @@ pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
         Ok((name, content.map(|content| (content, true))))
     };
     let mut copies = (futures::stream::iter(names).map(copy_blob)).buffered(CONCURRENT_COPY_COUNT);
-    let mut contents = Contents::default();
+    let (mut contents, mut error_count) = (Contents::default(), 0);
     while let Some((name, copy)) = copies.try_next().await? {
         if copy.is_err()
             && name.directory.starts_with(RESULTS)
@@ -83,8 +88,19 @@ pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
                 contents.unreadable.push(name);
                 continue;
             }
+            // One bad sector must not end the copy, but the failure of the whole source does.
+            Err(_)
+                if error_count < MAX_CONSECUTIVE_ERROR_COUNT
+                    && source.list(LOG_STATES).await.is_ok() =>
+            {
+                error_count += 1;
+                contents.failed_rounds.extend(parse_round(&name));
+                contents.unreadable.push(name);
+                continue;
+            }
             copy => copy?,
         };
+        error_count = 0;
         if name.directory.starts_with(OUTCOMES) {
             (contents.certificates).push(Certificate::from_bytes(&content)?);
         }

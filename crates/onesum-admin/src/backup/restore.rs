@@ -146,7 +146,9 @@ impl Admin {
         let mut names = directory.list_blobs().await?;
         let latest =
             read_latest_certificate(&directory.blobs, task, names.iter().cloned().collect());
-        let witness = witness.merge(&latest.await?.map(build_witness).unwrap_or_default());
+        // The copy reports a certificate that cannot be read.
+        let latest = latest.await.unwrap_or_default();
+        let witness = witness.merge(&latest.map(build_witness).unwrap_or_default());
         let history = self.build_history(marks);
         history.record_witness(&witness).await?;
         history.record_stored_certificate().await?;

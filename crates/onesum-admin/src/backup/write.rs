@@ -36,6 +36,19 @@ impl VerifiedLedger<'_> {
         let backup = BackupDirectory::open(directory);
         let _lock = backup.acquire_lock()?;
         let records = self.list_created_tasks().await?;
+        if retention == ResultRetention::RetainedRounds {
+            self.free_space(&backup).await?;
+            for record in &records {
+                let free = async {
+                    let task = self.admin.connect_task(record).await?;
+                    task.verify_ledger()
+                        .await?
+                        .free_space(&backup.open_task(record))
+                        .await
+                };
+                let _reported_by_its_copy = free.await;
+            }
+        }
         let all_records = read_records(self.admin.get_ledger()).await?;
         let mut report = self.write_task(&backup, retention).await?;
         report.lost_schemas =
@@ -57,6 +70,24 @@ impl VerifiedLedger<'_> {
             report.tasks.push((record.name().into(), result));
         }
         Ok(report)
+    }
+
+    /// Deletes the results in `backup` that have expired so far, since the copy may need their space.
+    async fn free_space(&self, backup: &BackupDirectory) -> Result<()> {
+        let Some(mut previous) = backup.find_manifest(&self.get_task())? else {
+            return Ok(());
+        };
+        let manifest = (self.build_manifest(backup, &self.fetch_certified_head().await?)).await?;
+        let mut names = backup.blobs.list(RESULTS).await?;
+        names.retain(|name| manifest.is_expired(name));
+        for name in &names {
+            backup.blobs.delete(name).await?;
+        }
+        if !names.is_empty() {
+            previous.retention.first_retained_round = manifest.retention.first_retained_round;
+            backup.write_manifest(&previous)?;
+        }
+        Ok(())
     }
 
     async fn write_task(
@@ -103,7 +134,7 @@ impl VerifiedLedger<'_> {
         let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
             let rounds = contents.find_incomplete_rounds(task, &manifest, &manifest.retention);
-            manifest.lost_rounds = group_rounds(rounds);
+            manifest.lost_rounds = group_rounds(&rounds - &contents.failed_rounds);
             report = BackupReport {
                 unreadable: report.unreadable,
                 ..contents.build_report(task, &manifest)

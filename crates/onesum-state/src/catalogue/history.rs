@@ -1,10 +1,11 @@
 //! The copy of the tasks that the owners keep, for a recovery after the loss of every host.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::Document;
+use onesum_protocol::{Digest, Document};
 use onesum_quorum::CertifiedState;
 use onesum_storage::Ledger;
 
+use super::schemas::store_ledger_schema;
 use super::storage::merge_record;
 use crate::error::Result;
 use crate::task_record::TaskRecord;
@@ -24,8 +25,15 @@ impl Document for TaskHistory {
 }
 
 impl TaskHistory {
-    /// Merges the records into `ledger`. It needs no store.
-    pub async fn restore_records(&self, ledger: &dyn Ledger) -> Result<()> {
+    /// Gives `ledger` the records, and the JSON of `schemas`. It needs no store.
+    pub async fn restore_records(
+        &self,
+        ledger: &dyn Ledger,
+        schemas: &[(Digest, Vec<u8>)],
+    ) -> Result<()> {
+        for (digest, json) in schemas {
+            store_ledger_schema(ledger, *digest, json.clone().into()).await?;
+        }
         let position = (
             self.certified.state.recovery_count,
             self.certified.state.log_index,

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use onesum_protocol::{Digest, Trust};
 use onesum_storage::{BlobError, BlobStore, Ledger, Transaction};
 
@@ -18,7 +19,7 @@ pub fn build_schema_directory(schema_digest: Digest) -> String {
 
 impl TaskRecord {
     /// Lists the schemas of the last two specs, which only can have a round without an outcome.
-    fn list_live_schemas(&self) -> impl Iterator<Item = Digest> {
+    pub fn list_live_schemas(&self) -> impl Iterator<Item = Digest> {
         (self.versions.iter().rev().take(2))
             .filter(|_| !self.has_ended)
             .filter_map(|version| version.definition.spec.schema_digest)
@@ -41,7 +42,7 @@ pub async fn copy_schemas<'a>(
         list_ledger_schemas(ledger).await?,
     );
     for digest in digests {
-        let (directory, [name_key, content_key]) = (
+        let (directory, [_, content_key]) = (
             build_schema_directory(digest),
             keys::build_schema_keys(digest),
         );
@@ -54,10 +55,7 @@ pub async fn copy_schemas<'a>(
                     Err(BlobError::NotFound(_)) => continue,
                     json => json?,
                 };
-                let put = Transaction::new()
-                    .put(name_key, Vec::new())
-                    .put(content_key, json);
-                let _has_no_condition = ledger.commit(put).await?;
+                store_ledger_schema(ledger, digest, json).await?;
             }
             (None, true) => {
                 if let Some(record) = ledger.get(&content_key).await? {
@@ -67,6 +65,19 @@ pub async fn copy_schemas<'a>(
             _ => {}
         }
     }
+    Ok(())
+}
+
+pub(super) async fn store_ledger_schema(
+    ledger: &dyn Ledger,
+    digest: Digest,
+    json: Bytes,
+) -> Result<()> {
+    let [name_key, content_key] = keys::build_schema_keys(digest);
+    let put = Transaction::new()
+        .put(name_key, Vec::new())
+        .put(content_key, json);
+    let _has_no_condition = ledger.commit(put).await?;
     Ok(())
 }
 

@@ -26,6 +26,8 @@ pub struct RepairReport {
     pub copied_count: usize,
     /// The count of blobs that still lack a copy, because a read or write failed or is stalled.
     pub failed_count: usize,
+    /// The blobs among `failed_count` whose read failed on every backend that may have them.
+    pub unreadable: Vec<BlobName>,
     /// Listed blobs of which no backend has an intact copy: lost, or deleted meanwhile.
     pub unrecoverable: Vec<BlobName>,
     /// The backends that could not be listed, and were skipped. A draining one does not count.
@@ -45,6 +47,16 @@ impl RepairReport {
         self.failed_count == 0
             && self.unrecoverable.is_empty()
             && self.unreachable_backends.is_empty()
+    }
+
+    /// Like [`Self::is_complete`], for the blobs of which some backend has a readable copy.
+    pub fn has_copied_readable_blobs(&self) -> bool {
+        self.failed_count == self.unreadable.len() && self.unreachable_backends.is_empty()
+    }
+
+    fn record_failed_read(&mut self, name: BlobName) {
+        self.failed_count += 1;
+        self.unreadable.push(name);
     }
 }
 
@@ -96,7 +108,7 @@ impl BlobStore {
             match self.get(&name).await {
                 Ok(content) => write_copies(&name, content, targets, &mut report).await,
                 Err(BlobError::NotFound(_)) => report.unrecoverable.push(name),
-                Err(_) => report.failed_count += 1,
+                Err(_) => report.record_failed_read(name),
             }
         }
         Ok(report)
@@ -129,7 +141,7 @@ impl BlobStore {
                 // A bad sector, or a file system's failed checksum, shows as an I/O error.
                 write_copies(&name, content, targets, &mut report).await;
             } else if !errors.iter().all(BackendError::is_absent_copy) {
-                report.failed_count += 1;
+                report.record_failed_read(name.clone());
             } else if targets.len() == archive_length {
                 report.unrecoverable.push(name.clone());
             }

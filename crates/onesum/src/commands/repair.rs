@@ -97,17 +97,20 @@ pub fn run_removal(
     let lost_results = select_lost_results(accept_lost_results);
     let display = ProgressDisplay::start();
     display.show_step(format!("moving the blobs of {id}"));
-    let (store, report) = run_on_verified_ledger(&aggregator, async |ledger| {
+    let (store, report, map) = run_on_verified_ledger(&aggregator, async |ledger| {
         let store = ledger.fetch_map().await?.stores.remove(&id);
-        Ok((store, ledger.remove_store(id, lost_results).await?))
+        let report = ledger.remove_store(id, lost_results).await?;
+        Ok((store, report, ledger.fetch_map().await?))
     })?;
     display.finish();
 
     print_report(&report)?;
-    if !report.is_complete() {
-        bail!(
-            "another store lacks a blob, so {id} is still read; keep its disk, and run this command again"
-        );
+    if map.stores.contains_key(&id) {
+        let remedy = match report.has_copied_readable_blobs() {
+            true => "restore a backup and run this command again, or pass --accept-lost-results",
+            false => "run this command again",
+        };
+        bail!("another store lacks a blob, so {id} is still read; keep its disk, and {remedy}");
     }
     let location = store
         .map(|store| format!(" ({})", store.address))
@@ -132,6 +135,9 @@ fn print_report(report: &RepairReport) -> anyhow::Result<()> {
     }
     for backend in &report.unreachable_backends {
         print_line(format_args!("unusable store: {backend}"))?;
+    }
+    for name in &report.unreadable {
+        print_line(format_args!("no readable copy: {name}"))?;
     }
     for name in &report.unrecoverable {
         print_line(format_args!("no intact copy: {name}"))?;
