@@ -1,0 +1,49 @@
+# A task's facts only grow
+
+## The problem
+
+Tests of restores on real processes lost results, or gave wrong answers, in nine ways with one cause. The log forgets a task's first spec after a
+reshape, and deletes an ended task with its ledger mark. After a loss, the catalogue and the head invented what was missing: a first spec, a last round,
+a retention boundary or settings. Backups and repairs took a file that no store listed for one that had never existed.
+
+## The decision
+
+A missing fact is unknown. It permits no deletion, and a later source can add it.
+
+| Fact | Kept in |
+|---|---|
+| The first spec | The record, and the task's ledger mark |
+| The settings | The cluster map, and the task's ledger mark |
+| The last round | The record, the head, and the log's state or `deleted_tasks` |
+| The final retention boundary | The record, before the log deletes the mark |
+| A live task's schemas | The stores and the ledger |
+| The tasks, if every host is lost | A backup, and `DIR/authority/task-history` |
+
+Every write of a record merges it with the ledger's. Commands take the rounds that must exist from the replicas' state, and the schemas from the records.
+
+## Options that were rejected
+
+None of these was built, so they have no measurements.
+
+| Option | Why not |
+|---|---|
+| Derive a task from any version of its spec | Only version 1 binds the trainer keys to the id, and devices need it |
+| Put every version in the mark | Reshapes are unbounded, and a created task's mark has 5,120 bytes. A round whose spec is lost answers `outcome_lost`. |
+| Demand `--accept-lost-map` whenever the settings may be lost | With the option, the lower `retained_rounds` would still expire a backup's results before the operator could raise it |
+| Put all tasks' settings in the first task's mark | The map keeps them for ended tasks too, so they are unbounded |
+| Replay the delegates' signed requests after a recovery | A reshape applies eight rounds later, so a raised floor would be undone for those rounds |
+| Let `onesum task` read the state from the replicas | It would need the operator's certificate and a route to the replicas, where an aggregator's URL has sufficed |
+| Serve the ledger's copy of the state | A quorum may not hold it yet, and any device could then halt a task with its certificates |
+| Refuse a backup of a ledger that is behind the replicas | The marks already give it the boundary, so the replicas' pending round makes the backup complete |
+| Let `repair` fail for a permanent loss forever, or pass an option each time | The first hides new losses in a standing failure, and the second accepts them unseen |
+
+## Wrong guesses
+
+Keeping `head/last-round` at a recovery looked sufficient. But a lost ledger can adopt the last outcome before the retirement, and an ended task's head was
+built in three writes. Each of those heads derived too late a boundary, so the last round is now part of the same write.
+
+The first design gave the catalogue's record a revision number. A merge needs none, and also completes a record from an older backup.
+
+## What remains
+
+A change that a delegate makes without `DIR` is undone if every host is lost before a backup or a later command has recorded it.
