@@ -222,3 +222,8 @@ def test_init_from_takes_the_latest_spec(create_deployment):
     task = tomllib.loads((deployment.root / "next/trust.toml").read_text())["task"]
     task["selection_rate"] = task["selection_ppm"] / 1e6
     assert {name: task[name] for name in SECOND_SPEC} == SECOND_SPEC
+
+    deployment.lose_ledger()
+    command = "init", deployment.root / "last", "--from", deployment.directory
+    assert "latest spec" in deployment.run(*command, exit_code=1)
+    deployment.run(*command, *format_options(SECOND_SPEC))

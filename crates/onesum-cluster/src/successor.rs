@@ -6,7 +6,7 @@ use std::time::Duration;
 use onesum_admin::Admin;
 use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
 use onesum_crypto::v2;
-use onesum_protocol::{SELECT_ALL_PPM, Task, Version};
+use onesum_protocol::{SELECT_ALL_PPM, Task, Trust, Version};
 use onesum_storage::TaskSettings;
 use serde::Deserialize;
 
@@ -26,6 +26,8 @@ pub enum SettingsSource {
     DeploymentFile {
         /// Why the current values could not be read.
         reason: String,
+        /// Whether the deployment has run, so that its task may have a later spec than its trust file.
+        may_be_reshaped: bool,
     },
 }
 
@@ -67,7 +69,10 @@ impl InitOptions {
                     (
                         trust.task.clone(),
                         settings,
-                        SettingsSource::DeploymentFile { reason },
+                        SettingsSource::DeploymentFile {
+                            reason,
+                            may_be_reshaped: deployment.may_be_reshaped(),
+                        },
                     )
                 }
             };
@@ -123,6 +128,21 @@ fn find_clipping_bound(task: &Task) -> Option<u64> {
 }
 
 impl Deployment {
+    /// No release before 0.5 has reshapes, and nor has a deployment that awaits its format or its pinned genesis.
+    fn may_be_reshaped(&self) -> bool {
+        let mut nodes = self.spec.topology.nodes.iter();
+        let is_new = match self.trust.genesis_digest {
+            Some(digest) => digest == Trust::UNPINNED_DIGEST,
+            None => nodes.any(|node| {
+                (node
+                    .resolve_directory(&self.directory)
+                    .join(layout::PENDING_FORMAT_FILE))
+                .exists()
+            }),
+        };
+        !is_new && !self.needs_migration()
+    }
+
     /// Reads the task with its latest spec, and the round settings that are in force. The error says why they are out of reach.
     async fn read_task_settings(
         &self,

@@ -166,6 +166,17 @@ pub(super) fn build_options(
         }
         None => (DEFAULTS, None),
     };
+    if let Some(SettingsSource::DeploymentFile {
+        reason,
+        may_be_reshaped: true,
+    }) = &settings_source
+    {
+        ensure!(
+            arguments.task.policy.min_member_count.is_some()
+                && arguments.task.selection_rate.is_some(),
+            "cannot read the earlier task's latest spec from its ledger ({reason}); start that ledger, or pass --min-member-count, --selection-rate and every other option that a reshape has changed"
+        );
+    }
     let settings_line = settings_source.map(|source| describe_settings(&base, &source));
     ensure!(
         base.schema_digest.is_none() || arguments.task.schema.is_some(),
@@ -273,10 +284,8 @@ fn describe_settings(earlier: &InitOptions, source: &SettingsSource) -> String {
     let origin = match source {
         SettingsSource::ClusterMap => "its cluster map".to_owned(),
         SettingsSource::NodeConfig => "an aggregator's config file".to_owned(),
-        SettingsSource::DeploymentFile { reason } => {
-            format!(
-                "its deployment file, which lacks any later change ({reason}). If it has been reshaped, the new task lacks that too; repeat the command once its ledger answers"
-            )
+        SettingsSource::DeploymentFile { reason, .. } => {
+            format!("its deployment file, which lacks any later change ({reason})")
         }
     };
     format!(
