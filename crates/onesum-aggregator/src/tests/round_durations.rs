@@ -66,6 +66,15 @@ async fn a_plan_applies_with_its_model_and_a_close_adds_to_it_in_either_order() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_close_passes_on_at_most_eight_durations_of_a_longer_round() {
+    let cluster = Cluster::with_models(2);
+    crash(cluster.start_node().await).await;
+    assign_duration(&cluster, FIRST, 20 * ROUND_MS).await;
+    (cluster.verify_ledger().await.close_round(FIRST).await).unwrap();
+    assert_eq!(read_remaining_ms(&cluster).await, 8 * ROUND_MS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_reservation_keeps_its_grant_after_the_round_has_its_target() {
     let cluster = Cluster::new(2);
     (cluster.edit_map(|map| map.task.target_member_count = Some(1_000))).await;

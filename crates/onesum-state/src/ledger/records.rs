@@ -81,7 +81,8 @@ pub struct RoundTimerRecord {
     pub supply: Supply,
     /// The time that an operator's close of the previous round has added to the duration.
     pub inherited_ms: u64,
-    /// The latest deadline that the wait for the confirmation of the replicas' states has set.
+    /// The latest deadline that a wait has set: for the confirmation of the replicas' states, or for the reserved
+    /// uploads at a node that has missed its flush.
     pub wait_deadline_ms: u64,
     /// No loss extends the round beyond this. It is set if the task or the plan has a longest duration.
     pub max_loss_deadline_ms: Option<u64>,
