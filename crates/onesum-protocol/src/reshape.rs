@@ -4,7 +4,7 @@ use onesum_crypto::Layout;
 
 use crate::catalogue::{TaskEntry, TaskVersion};
 use crate::{
-    Descriptor, Digest, EpochError, FIRST_TASK_NAME, RoundNumber, Task, TaskDefinition,
+    Descriptor, Digest, EpochError, FIRST_TASK_NAME, ReplicaSet, RoundNumber, Task, TaskDefinition,
     TaskParameters, TaskSpec, Trust, ValueType,
 };
 
@@ -145,12 +145,12 @@ impl Task {
         self.list_variants().rev().take(2).map(|(_, task)| task)
     }
 
-    /// Returns the one of [`Self::list_recent_versions`] with the larger uploads. The other may have the larger
+    /// Returns the one of [`Self::list_recent_versions`] with the larger uploads of six seeds. The other may have the larger
     /// proofs or sums.
     pub fn select_larger_version(&self) -> &Self {
         (self
             .list_recent_versions()
-            .max_by_key(|task| task.compute_upload_size(0)))
+            .max_by_key(|task| task.compute_upload_size(ReplicaSet::FourOfSix.replica_count())))
         .unwrap_or(self)
     }
 

@@ -77,7 +77,7 @@ async fn put_model_file(
         )));
     }
     let trust = (models.view.head()).map_or_else(|| models.trust.get(), |head| head.trust.clone());
-    let max_size = compute_max_model_size(trust.task.select_larger_version());
+    let max_size = compute_max_model_size(trust.task.for_round(round));
     let size = (headers.typed_get::<ContentLength>())
         .and_then(|length| usize::try_from(length.0).ok())
         .filter(|&size| size <= max_size)

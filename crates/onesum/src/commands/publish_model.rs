@@ -50,8 +50,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let trainer_key = read_key_file(&arguments.trainer_key)?;
     runtime::block_on_current_thread(async {
         client.refresh_specs().await;
-        let max_size =
-            compute_max_model_size(client.get_latest_trust().task.select_larger_version());
+        let max_size = (client.get_latest_trust().task.list_recent_versions())
+            .map(compute_max_model_size)
+            .fold(0, usize::max);
         let settings = (arguments.settings.as_ref())
             .map(|path| read_text_file(path, max_size))
             .transpose()?;
