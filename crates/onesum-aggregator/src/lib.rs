@@ -35,6 +35,7 @@
 
 mod announcements;
 mod batches;
+mod capacity;
 mod catalogue;
 mod check_in;
 mod commit;

@@ -84,6 +84,8 @@ pub(crate) enum Unready {
         "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it and restart the aggregator"
     )]
     SpillFailing,
+    #[error("{0}, or retire a task")]
+    MemoryShortage(String),
     #[error("the aggregator reaches no quorum of working enclave replicas")]
     ReplicasUnreachable,
     #[error(

@@ -5,9 +5,7 @@
 
 use onesum_crypto::MaskedSum;
 use onesum_protocol::api::compute_max_model_size;
-use onesum_protocol::{
-    DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, Trust, compute_max_result_size,
-};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
 use crate::commit::SPARE_SUM_COUNT;
@@ -57,7 +55,19 @@ pub struct MemoryBudget {
     pub(crate) unused_bytes: u64,
     /// The most sums and member lists of old rounds in memory.
     pub(crate) old_file_count: u64,
+    kind: TaskKind,
     sizes: TaskSizes,
+}
+
+/// Where a task's sums, member lists and results are counted.
+#[derive(Clone, Copy, Debug)]
+enum TaskKind {
+    /// In the node's plan.
+    First,
+    /// In the node's plan, and in the staging budget as far as they exceed it.
+    ReshapedFirst,
+    /// In the staging budget.
+    Later,
 }
 
 /// What the reserved memory grows with.
@@ -72,6 +82,7 @@ struct Load {
 /// The bounds that the task sets. Sizes are in bytes, for the widest sum.
 #[derive(Clone, Copy, Debug)]
 struct TaskSizes {
+    min_member_count: u64,
     max_clients: u64,
     masked_sum: u64,
     plain_sum: u64,
@@ -88,7 +99,7 @@ impl MemoryBudget {
         max_connections: usize,
         max_staging_bytes: Option<u64>,
     ) -> Result<Self, AggregatorError> {
-        let sizes = TaskSizes::new(task, has_models);
+        let sizes = TaskSizes::new(&[task], has_models);
         let min_reserved_bytes = sizes.compute_reserved_bytes(Load {
             member_count: 2 * u64::from(task.parameters().min_member_count),
             revoked_count: 0,
@@ -144,18 +155,16 @@ impl MemoryBudget {
             max_connections: connection_count as usize,
             staging_bytes,
             old_file_count,
+            kind: TaskKind::First,
             sizes,
         })
     }
 
-    /// Plans rounds of `min_member_count` members for a task beside the first. Its `total_bytes` omits what the
-    /// tasks share, which the first task's budget has.
-    pub(crate) fn plan_later_task(trust: &Trust) -> Self {
-        let sizes = TaskSizes::new(
-            trust.task.select_larger_version(),
-            trust.has_models == Some(true),
-        );
-        let total_bytes = sizes.compute_own_bytes(trust.task.parameters().min_member_count.into());
+    /// Plans rounds of `min_member_count` members, with any of `specs`, for a task beside the first. Its
+    /// `total_bytes` omits what the tasks share, which the first task's budget has.
+    pub(crate) fn plan_later_task(specs: &[&Task], has_models: bool) -> Self {
+        let sizes = TaskSizes::new(specs, has_models);
+        let total_bytes = sizes.compute_own_bytes(sizes.min_member_count);
         Self {
             total_bytes,
             reserved_bytes: total_bytes,
@@ -163,23 +172,55 @@ impl MemoryBudget {
             staging_bytes: 0,
             unused_bytes: 0,
             old_file_count: MIN_LOADED_OLD_FILES,
+            kind: TaskKind::Later,
             sizes,
         }
     }
 
-    /// Returns what a task beside the first needs for rounds of `member_count` members.
-    pub(crate) fn compute_own_bytes(&self, member_count: u64) -> u64 {
-        self.sizes.compute_own_bytes(member_count)
+    /// Returns this plan of the node for the first task, once a reshape has given that `specs`.
+    pub(crate) fn plan_reshape(&self, specs: &[&Task], has_models: bool) -> Self {
+        Self {
+            old_file_count: MIN_LOADED_OLD_FILES,
+            kind: TaskKind::ReshapedFirst,
+            sizes: TaskSizes::new(specs, has_models),
+            ..*self
+        }
+    }
+
+    /// Returns what the task must reserve in the staging budget for rounds of `member_count` members, beside
+    /// `revoked_count` revocations. Returns `None` if it has only the node's plan, and that has no room.
+    pub(crate) fn compute_reservation(&self, member_count: u64, revoked_count: u64) -> Option<u64> {
+        match self.kind {
+            TaskKind::First => self.has_room_for(member_count, revoked_count).then_some(0),
+            TaskKind::ReshapedFirst => Some(self.compute_excess_bytes(member_count, revoked_count)),
+            TaskKind::Later => Some(self.sizes.compute_own_bytes(member_count)),
+        }
+    }
+
+    /// Returns the reservation with which every round can reach its floor.
+    pub(crate) fn compute_min_reservation(&self) -> u64 {
+        (self.compute_reservation(self.sizes.min_member_count, 0)).unwrap_or(0)
+    }
+
+    /// Returns what the task needs once it has ended, and serves only its results and models.
+    pub(crate) fn compute_cache_bytes(&self) -> u64 {
+        let sizes = &self.sizes;
+        sizes.compute_row_bytes()
+            + sizes.compute_result_bytes(sizes.min_member_count, self.old_file_count)
     }
 
     /// Whether the reserved share holds rounds of `member_count` members, beside `revoked_count` revocations.
     pub(crate) fn has_room_for(&self, member_count: u64, revoked_count: u64) -> bool {
+        self.compute_excess_bytes(member_count, revoked_count) == 0
+    }
+
+    fn compute_excess_bytes(&self, member_count: u64, revoked_count: u64) -> u64 {
         let load = Load {
             member_count,
             revoked_count,
             old_file_count: self.old_file_count,
         };
-        self.sizes.compute_reserved_bytes(load) <= self.reserved_bytes
+        (self.sizes.compute_reserved_bytes(load)).saturating_sub(self.reserved_bytes)
     }
 
     /// Returns the most members of a round for which there is room without revocations.
@@ -221,14 +262,18 @@ impl MemoryBudget {
 }
 
 impl TaskSizes {
-    fn new(task: &Task, has_models: bool) -> Self {
+    /// Takes the greatest of each size in `specs`.
+    fn new(specs: &[&Task], has_models: bool) -> Self {
+        let find_max =
+            |measure: fn(&Task) -> u64| specs.iter().map(|task| measure(task)).fold(0, u64::max);
         Self {
-            max_clients: task.parameters().max_clients.into(),
-            masked_sum: MaskedSum::get_checkpoint_size(task.layout()) as u64,
-            plain_sum: compute_max_result_size(task) as u64,
+            min_member_count: find_max(|task| task.parameters().min_member_count.into()),
+            max_clients: find_max(|task| task.parameters().max_clients.into()),
+            masked_sum: find_max(|task| MaskedSum::get_checkpoint_size(task.layout()) as u64),
+            plain_sum: find_max(|task| compute_max_result_size(task) as u64),
             models: u64::from(has_models)
                 * MAX_LOADED_MODEL_COUNT
-                * compute_max_model_size(task) as u64,
+                * find_max(|task| compute_max_model_size(task) as u64),
         }
     }
 
@@ -244,7 +289,7 @@ impl TaskSizes {
     /// A small task fills neither the cache of batches nor that of rows.
     fn compute_own_bytes(&self, member_count: u64) -> u64 {
         BATCH_BYTES.min(member_count.min(self.max_clients) * BATCH_BYTES_PER_MEMBER)
-            + MAX_LOADED_ROW_BYTES.min(MAX_LOADED_PART_COUNT as u64 * self.plain_sum)
+            + self.compute_row_bytes()
             + self.compute_round_bytes(member_count, MIN_LOADED_OLD_FILES)
     }
 
@@ -255,9 +300,7 @@ impl TaskSizes {
             plain_sum,
             ..
         } = *self;
-        let member_count = member_count.min(self.max_clients);
-        let encoded_list = member_count * Entry::SIZE as u64;
-        let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
+        let (encoded_list, decoded_list) = self.compute_list_bytes(member_count);
 
         // Beside the spares: two checkpoints, the working sum, and the adder's buffer.
         let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum;
@@ -266,10 +309,33 @@ impl TaskSizes {
         let finalization = masked_sum
             + encoded_list
             + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
-        let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
-            + old_file_count * plain_sum.max(encoded_list)
-            + MAX_DECODED_LIST_COUNT * decoded_list;
-        running_sums + round_logs + finalization + results + self.models
+        running_sums
+            + round_logs
+            + finalization
+            + self.compute_result_bytes(member_count, old_file_count)
+    }
+
+    fn compute_row_bytes(&self) -> u64 {
+        MAX_LOADED_ROW_BYTES.min(MAX_LOADED_PART_COUNT as u64 * self.plain_sum)
+    }
+
+    /// Returns the memory of the cached results and models.
+    fn compute_result_bytes(&self, member_count: u64, old_file_count: u64) -> u64 {
+        let (encoded_list, decoded_list) = self.compute_list_bytes(member_count);
+        MAX_PINNED_ROUND_COUNT * (self.plain_sum + encoded_list)
+            + old_file_count * self.plain_sum.max(encoded_list)
+            + MAX_DECODED_LIST_COUNT * decoded_list
+            + self.models
+    }
+
+    /// Returns the sizes of an encoded and of a decoded member list.
+    fn compute_list_bytes(&self, member_count: u64) -> (u64, u64) {
+        let member_count = member_count.min(self.max_clients);
+        let encoded_list = member_count * Entry::SIZE as u64;
+        (
+            encoded_list,
+            encoded_list + member_count * MEMBER_INDEX_BYTES,
+        )
     }
 }
 

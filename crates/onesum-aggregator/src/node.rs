@@ -35,7 +35,7 @@ pub(crate) struct NodeContext {
     pub settings: Settings,
     /// The plan for the first task alone.
     pub memory_budget: MemoryBudget,
-    staging_budget: Arc<StagingBudget>,
+    pub staging_budget: Arc<StagingBudget>,
     ledger: Arc<dyn Ledger>,
     feed: Arc<LedgerFeed>,
     pub ledger_endpoints: Vec<String>,
@@ -131,7 +131,7 @@ impl NodeContext {
 
     /// Returns the context of the deployment's first task, with only the trust file's spec.
     pub fn open_first_task(&self) -> Result<TaskContext> {
-        self.open_task(None, self.settings.trust.clone())
+        self.open_task(None, self.settings.trust.clone(), false)
     }
 
     /// Returns the context of the task of `context`, with `versions`.
@@ -141,19 +141,13 @@ impl NodeContext {
         versions: &[TaskVersion],
     ) -> Result<TaskContext> {
         let trust = (self.settings.trust.for_versions(versions)).map_err(StateError::from)?;
-        Ok(TaskContext {
-            is_read_only: context.is_read_only,
-            ..self.open_task(context.name.clone(), trust)?
-        })
+        self.open_task(context.name.clone(), trust, context.is_read_only)
     }
 
     /// Returns the context of a created task. See [`Self::open_task`].
     pub fn open_created_task(&self, record: &TaskRecord) -> Result<TaskContext> {
         let trust = record.derive_trust(&self.settings.trust)?;
-        Ok(TaskContext {
-            is_read_only: record.has_ended,
-            ..self.open_task(Some(record.name().into()), trust)?
-        })
+        self.open_task(Some(record.name().into()), trust, record.has_ended)
     }
 
     /// Returns the record of the task `task_id`, as the ledger last had it.
@@ -166,30 +160,25 @@ impl NodeContext {
             .cloned()
     }
 
-    /// Returns the context of the task of `trust`. Only the first task has no `name`. It fails if the memory
-    /// budget has no room for the task, and dropping the context returns that memory.
-    pub fn open_task(&self, name: Option<String>, trust: Trust) -> Result<TaskContext> {
-        let (memory_budget, reserved_bytes) = match name {
-            // The node's budget covers only the trust file's spec.
-            None => {
-                let [planned_bytes, required_bytes] = [&self.settings.trust, &trust]
-                    .map(|trust| MemoryBudget::plan_later_task(trust).total_bytes);
-                (
-                    self.memory_budget,
-                    required_bytes.saturating_sub(planned_bytes),
-                )
-            }
-            Some(_) => {
-                let budget = MemoryBudget::plan_later_task(&trust);
-                (budget, budget.total_bytes)
-            }
-        };
+    /// Returns the context of the task of `trust`. Only the first task has no `name`. If the other tasks leave no
+    /// room for its guarantee, it takes no uploads until they do. Dropping the context returns its memory.
+    fn open_task(
+        &self,
+        name: Option<String>,
+        trust: Trust,
+        is_read_only: bool,
+    ) -> Result<TaskContext> {
+        let specs = Vec::from_iter(trust.task.list_recent_versions());
+        let memory_budget = self.plan_task(&trust, &specs);
         let staging = Staging::new(
             self.spill_file.clone(),
             &self.staging_budget,
-            reserved_bytes,
+            memory_budget.compute_min_reservation(),
             trust.task.select_larger_version(),
         )?;
+        if is_read_only {
+            (staging.get_quota()).reserve_cache(memory_budget.compute_cache_bytes());
+        }
         let task_id = trust.task.id();
         let (ledger, blobs, quorum) = match name {
             None => (self.ledger.clone(), self.blobs.clone(), self.quorum.clone()),
@@ -215,7 +204,7 @@ impl NodeContext {
             staging: staging.into(),
             feed: self.feed.add_task(key_prefix),
             failures: FailureLog::new(metrics.step_failures.clone()),
-            is_read_only: false,
+            is_read_only,
             name,
             trust,
             ledger,
@@ -235,10 +224,9 @@ impl TaskContext {
 
     /// Whether there is memory for an open round of `member_count` members, beside `revoked_count` revocations.
     pub fn reserve_members(&self, member_count: u64, revoked_count: u64) -> bool {
-        match self.is_first() {
-            true => self.memory_budget.has_room_for(member_count, revoked_count),
-            false => (self.staging.get_quota())
-                .try_reserve(self.memory_budget.compute_own_bytes(member_count)),
-        }
+        (self
+            .memory_budget
+            .compute_reservation(member_count, revoked_count))
+        .is_some_and(|byte_count| self.staging.get_quota().try_reserve(byte_count))
     }
 }

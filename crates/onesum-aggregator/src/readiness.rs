@@ -32,7 +32,7 @@ pub(crate) struct Readiness {
     pub store_probe: Arc<StoreProbe>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub announcements: Arc<Announcements>,
-    pub is_staging_failing: Box<dyn Fn() -> bool + Send + Sync>,
+    pub check_staging: Box<dyn Fn() -> Result<(), Unready> + Send + Sync>,
 }
 
 impl Readiness {
@@ -141,9 +141,7 @@ impl Readiness {
         if self.commit_progress.is_failing() {
             return Err(Unready::StorageFailing);
         }
-        if (self.is_staging_failing)() {
-            return Err(Unready::SpillFailing);
-        }
+        (self.check_staging)()?;
         if head.is_after_end(head.find_presented_round()) {
             return Err(Unready::Retired);
         }

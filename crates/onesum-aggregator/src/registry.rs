@@ -227,29 +227,32 @@ impl TaskRegistry {
         }
     }
 
-    /// Starts a task that has ended, in place of the one that has been idle longest, or one whose start has failed.
+    /// Starts a task that has ended, in place of those that have been idle longest, or one whose start has failed.
     fn open_on_demand(&self, task_id: TaskId) -> RequestResult<Arc<Entry>> {
         let record = (self.0.node.find_record(task_id)).ok_or_else(crate::http::reject_route)?;
         let mut later = self.0.later.write();
         if let Some(entry) = later.entries.get(&task_id) {
             return Ok(entry.clone());
         }
-        let read_only =
-            (later.entries.iter()).filter(|(_, entry)| entry.get_context().is_read_only);
-        if record.has_ended
-            && read_only.clone().count() >= MAX_READ_ONLY_COUNT
-            && let Some((&oldest_id, _)) =
-                read_only.min_by_key(|(_, entry)| *entry.last_used.lock())
-            && let Some(oldest) = later.entries.remove(&oldest_id)
-        {
-            oldest.stop(&self.0.node);
-        }
-        (self.start_task(&mut later, &record)).map_err(|error| {
+        let entry = (self.start_task(&mut later, &record)).map_err(|error| {
             RequestError::new(
                 ErrorCode::Unavailable,
                 format!("this aggregator cannot serve the task: {error}"),
             )
-        })
+        })?;
+        // The budget always has room for the results of one ended task.
+        let max_other_count = match self.0.node.staging_budget.is_overcommitted() {
+            true => 0,
+            false => MAX_READ_ONLY_COUNT - usize::from(record.has_ended),
+        };
+        let others = (later.entries.iter())
+            .filter(|&(&id, entry)| id != task_id && entry.get_context().is_read_only);
+        let mut others = Vec::from_iter(others.map(|(&id, entry)| (*entry.last_used.lock(), id)));
+        others.sort();
+        (others.iter().rev().skip(max_other_count))
+            .filter_map(|(_, id)| later.entries.remove(id))
+            .for_each(|idle| idle.stop(&self.0.node));
+        Ok(entry)
     }
 
     fn send_job(&self, job: impl Future<Output = Result<()>> + Send + 'static) {

@@ -5,7 +5,8 @@
 //! budget, some room is always free for a task that becomes busy, and tasks that all want more converge to
 //! equal shares as their uploads end. An only task has the whole budget.
 //!
-//! A task beside the first also *reserves* the memory of its sums, member lists and results here.
+//! A task beside the first also *reserves* the memory of its sums, member lists and results here. Its
+//! [`Guarantee`] is what it needs to reach its floor. What it borrows beyond that yields to later guarantees.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,10 @@ const MAX_FREE_FRACTION: f64 = 0.8;
 /// The reservations and guaranteed shares may take this fraction of the budget. The rest is for uploads.
 const MAX_RESERVED_SHARE: f64 = 0.75;
 
+/// Until borrowed memory has been returned, and with the results of ended tasks, they may take the whole budget.
+/// Each task then keeps its one slot.
+const MAX_TRANSIENT_SHARE: f64 = 1.0;
+
 /// A reservation lasts until this many rounds have closed, which covers the rounds that a task keeps in memory.
 const RESERVED_ROUND_COUNT: usize = 16;
 
@@ -34,6 +39,14 @@ pub(crate) struct StagingBudget {
     accounts: Mutex<Accounts>,
 }
 
+/// What a task that takes uploads always has.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Guarantee {
+    /// That of one slot.
+    pub share: f64,
+    pub reserved_bytes: u64,
+}
+
 #[derive(Default)]
 struct Accounts {
     next_id: u64,
@@ -42,6 +55,10 @@ struct Accounts {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
+    /// What the budget has had no room for so far.
+    missing_guarantee: Option<Guarantee>,
+    /// The cached results of a task that has ended.
+    cache_bytes: u64,
     guaranteed_share: f64,
     used_share: f64,
     /// Includes the free chunks that the task keeps for reuse.
@@ -79,36 +96,72 @@ impl StagingBudget {
         })
     }
 
-    /// Adds a task that always has `guaranteed_share` and `reserved_bytes`. The result does not depend on the
-    /// uploads in progress.
+    /// Adds a task. It has `guaranteed_share` and `reserved_bytes` once [`StagingQuota::acquire_guarantee`] succeeds.
     pub fn open_quota(
         self: &Arc<Self>,
         guaranteed_share: f64,
         reserved_bytes: u64,
-    ) -> Result<StagingQuota> {
+    ) -> StagingQuota {
         let account = Account {
-            guaranteed_share,
-            min_reserved_bytes: reserved_bytes,
+            missing_guarantee: Some(Guarantee {
+                share: guaranteed_share,
+                reserved_bytes,
+            }),
             ..Account::default()
         };
         let mut accounts = self.accounts.lock();
-        let all = || accounts.by_id.values().chain([&account]);
-        let min_share = self.convert_to_share(all().map(|one| one.min_reserved_bytes).sum())
-            + all().map(|one| one.guaranteed_share).sum::<f64>();
-        if min_share > MAX_RESERVED_SHARE && !accounts.by_id.is_empty() {
-            return Err(AggregatorError::Config(format!(
-                "{} tasks need {:.0} more bytes than the memory budget leaves; raise memory_budget_bytes or staging.memory_bytes",
-                all().count(),
-                (min_share / MAX_RESERVED_SHARE - 1.0) * self.memory_bytes as f64
-            )));
-        }
         let id = accounts.next_id;
         accounts.next_id += 1;
         accounts.by_id.insert(id, account);
-        Ok(StagingQuota {
+        drop(accounts);
+        let quota = StagingQuota {
             budget: Arc::clone(self),
             id,
-        })
+        };
+        let _repeated_by_readiness = quota.acquire_guarantee();
+        quota
+    }
+
+    /// Fails unless the budget holds `guarantees`, which are those of all tasks. Beside them it must hold
+    /// `cache_bytes` for an ended task, and what the tasks have borrowed.
+    pub fn check_guarantees(&self, guarantees: &[Guarantee], cache_bytes: u64) -> Result<()> {
+        self.check_share(guarantees, 0, MAX_RESERVED_SHARE)?;
+        let borrowed_bytes: u64 = (self.accounts.lock().by_id.values())
+            .map(|one| one.get_reserved_bytes() - one.min_reserved_bytes - one.cache_bytes)
+            .sum();
+        self.check_share(
+            guarantees,
+            borrowed_bytes + cache_bytes,
+            MAX_TRANSIENT_SHARE,
+        )
+    }
+
+    /// Returns the share that `guarantees` and `further_bytes` take.
+    pub fn compute_share(&self, guarantees: &[Guarantee], further_bytes: u64) -> f64 {
+        let reserved_bytes: u64 = guarantees.iter().map(|one| one.reserved_bytes).sum();
+        self.convert_to_share(reserved_bytes + further_bytes)
+            + guarantees.iter().map(|one| one.share).sum::<f64>()
+    }
+
+    /// Whether the reservations of all kinds exceed the budget.
+    pub fn is_overcommitted(&self) -> bool {
+        self.convert_to_share(self.accounts.lock().sum_reserved_bytes()) > MAX_TRANSIENT_SHARE
+    }
+
+    fn check_share(
+        &self,
+        guarantees: &[Guarantee],
+        further_bytes: u64,
+        max_share: f64,
+    ) -> Result<()> {
+        match self.compute_share(guarantees, further_bytes) {
+            share if share > max_share => Err(AggregatorError::Config(format!(
+                "{} task(s) need {:.0} more bytes than the memory budget leaves; raise memory_budget_bytes or staging.memory_bytes",
+                guarantees.len(),
+                (share / max_share - 1.0) * self.memory_bytes as f64
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Counts the tasks that have an upload in staging.
@@ -128,6 +181,42 @@ impl StagingBudget {
 }
 
 impl StagingQuota {
+    /// Gives the task its guarantee, unless it has that. Fails while the other tasks' guarantees leave no room.
+    /// The result does not depend on the uploads in progress.
+    pub fn acquire_guarantee(&self) -> Result<()> {
+        let mut accounts = self.budget.accounts.lock();
+        let Some(guarantee) = accounts.by_id[&self.id].missing_guarantee else {
+            return Ok(());
+        };
+        // The node's own plan holds the uploads of an only task.
+        if accounts.by_id.len() > 1 || guarantee.reserved_bytes > 0 {
+            let held = (accounts.by_id.values())
+                .filter(|one| one.missing_guarantee.is_none() && one.cache_bytes == 0)
+                .map(|one| Guarantee {
+                    share: one.guaranteed_share,
+                    reserved_bytes: one.min_reserved_bytes,
+                });
+            (self.budget).check_share(
+                &Vec::from_iter(held.chain([guarantee])),
+                0,
+                MAX_RESERVED_SHARE,
+            )?;
+        }
+        let own = accounts.get_mut(self.id);
+        (own.guaranteed_share, own.min_reserved_bytes) =
+            (guarantee.share, guarantee.reserved_bytes);
+        own.missing_guarantee = None;
+        Ok(())
+    }
+
+    /// Replaces the guarantee by the memory of an ended task's results, which no other task can deny it.
+    pub fn reserve_cache(&self, cache_bytes: u64) {
+        *self.budget.accounts.lock().get_mut(self.id) = Account {
+            cache_bytes,
+            ..Account::default()
+        };
+    }
+
     /// Returns the most that this task may hold now. It can be less than the task does hold.
     pub fn compute_max_share(&self) -> f64 {
         self.find_max_share(&self.budget.accounts.lock())
@@ -167,10 +256,14 @@ impl StagingQuota {
     }
 
     /// Raises the open round's reservation to `byte_count`, if that leaves the other tasks room to do the same.
+    /// Each round borrows anew, so a task that borrowed before another began returns the excess.
     pub fn try_reserve(&self, byte_count: u64) -> bool {
         let (budget, mut accounts) = (&self.budget, self.budget.accounts.lock());
         let own = accounts.by_id[&self.id];
-        if byte_count > own.get_reserved_bytes() {
+        if own.missing_guarantee.is_some() {
+            return false;
+        }
+        if byte_count > own.min_reserved_bytes.max(own.reserved_bytes[0]) {
             let guaranteed_share: f64 = accounts
                 .by_id
                 .values()
@@ -228,7 +321,7 @@ impl Accounts {
 
 impl Account {
     fn get_reserved_bytes(&self) -> u64 {
-        (self.reserved_bytes.into_iter()).fold(self.min_reserved_bytes, u64::max)
+        (self.reserved_bytes.into_iter()).fold(self.min_reserved_bytes, u64::max) + self.cache_bytes
     }
 }
 
@@ -252,9 +345,9 @@ mod tests {
     #[test]
     fn a_busy_task_takes_most_of_the_budget_and_yields_to_another() {
         let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
-        let first = budget.open_quota(to_share(1), 0).unwrap();
+        let first = budget.open_quota(to_share(1), 0);
         assert_eq!(first.compute_max_share(), 1.0);
-        let second = budget.open_quota(to_share(1), 0).unwrap();
+        let second = budget.open_quota(to_share(1), 0);
         let mut counts = [fill_quota(&first, 0), fill_quota(&second, 0)];
         assert_eq!(counts, [799, 160]);
         assert!(first.has_mean_share() && !second.has_mean_share());
@@ -277,9 +370,11 @@ mod tests {
     #[test]
     fn a_reservation_leaves_room_for_other_tasks_and_expires() {
         let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
-        let [first, second] = [0, 50].map(|bytes| budget.open_quota(0.0, bytes).unwrap());
-        let error = budget.open_quota(0.0, 701).err().unwrap().to_string();
-        assert!(error.contains("3 tasks need 1 more bytes"), "{error}");
+        let [first, second] = [0, 50].map(|bytes| budget.open_quota(0.0, bytes));
+        let error = (budget.open_quota(0.0, 701).acquire_guarantee())
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("3 task(s) need 1 more bytes"), "{error}");
         assert!(!second.try_reserve(611) && second.try_reserve(609));
         assert!(!first.try_reserve(113) && first.try_reserve(100));
         assert_eq!(fill_quota(&first, 0), 232);
@@ -288,5 +383,28 @@ mod tests {
             second.expire_reservations();
         }
         assert!(first.try_reserve(500));
+    }
+
+    #[test]
+    fn borrowed_memory_yields_to_a_later_task() {
+        let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
+        let busy = budget.open_quota(0.0, 100);
+        assert!(busy.try_reserve(620));
+        let later = budget.open_quota(0.0, 200);
+        assert!(later.try_reserve(200) && !later.try_reserve(201));
+        for _ in 0..RESERVED_ROUND_COUNT {
+            busy.expire_reservations();
+            assert!(!busy.try_reserve(461) && busy.try_reserve(460));
+        }
+        assert!(later.try_reserve(270));
+    }
+
+    #[test]
+    fn a_task_that_does_not_fit_gets_its_guarantee_once_another_ends() {
+        let budget = StagingBudget::with_memory(SLOT_COUNT as u64);
+        let [first, second] = [500, 500].map(|bytes| budget.open_quota(0.0, bytes));
+        assert!(second.acquire_guarantee().is_err() && !second.try_reserve(1));
+        first.reserve_cache(300);
+        assert!(second.acquire_guarantee().is_ok() && second.try_reserve(500));
     }
 }

@@ -29,7 +29,7 @@ use crate::http::{ErrorReplies, Handlers, build_router};
 use crate::ingest::{Admission, Load, Submissions, Validation, compute_max_upload_size};
 use crate::lease::{Lease, MIN_STALL_TIMEOUT};
 use crate::ledger_checks::{Absence, LedgerChecks};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, Unready};
 use crate::link_completer::LinkCompleter;
 use crate::maintenance::Maintenance;
 use crate::model_files::ModelFiles;
@@ -474,7 +474,11 @@ impl TaskRuntime {
             store_probe: self.node.store_probe.clone(),
             replica_probe: self.replica_probe.clone(),
             announcements: self.announcements.clone(),
-            is_staging_failing: Box::new(move || staging.is_failing()),
+            check_staging: Box::new(move || match staging.get_quota().acquire_guarantee() {
+                Err(error) => Err(Unready::MemoryShortage(error.to_string())),
+                Ok(()) if staging.is_failing() => Err(Unready::SpillFailing),
+                Ok(()) => Ok(()),
+            }),
         })
     }
 
@@ -510,9 +514,7 @@ impl TaskRuntime {
             quorum: self.task.quorum.clone(),
             view: self.view.clone(),
             lifecycle: self.lifecycle.clone(),
-            check_capacity: Box::new(move |trust| {
-                node.open_task(Some("planned".into()), trust).map(drop)
-            }),
+            check_capacity: Box::new(move |trust| node.check_capacity(&trust)),
         }
     }
 

@@ -11,6 +11,8 @@ pub(crate) use admission::MIN_WINDOW_SIZE;
 pub(crate) use admission::{Admission, Load};
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, StagedBody, StagingError, compute_slot_overhead};
-pub(crate) use staging::{SpillFile, Staging, compute_max_upload_size, compute_slot_size};
+pub(crate) use staging::{
+    SpillFile, Staging, compute_max_upload_size, compute_slot_size, count_slots,
+};
 pub(crate) use submission::{RequestExtent, Submissions};
 pub(crate) use validation::Validation;

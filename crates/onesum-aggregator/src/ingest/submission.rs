@@ -385,7 +385,21 @@ impl Submissions {
         let Ok(log) = self.view.get_log(round) else {
             return Ok(());
         };
-        let upload_count = (self.pending_verdicts.count_uploads() + 1) * self.count_nodes();
+        let pending_count = self.pending_verdicts.count_uploads();
+        // Only the floor is guaranteed, so one upload at a time must be able to reach it.
+        let is_underfilled = (self.view.head()).is_some_and(|head| {
+            log.count_members()
+                < head
+                    .trust
+                    .task
+                    .for_round(round)
+                    .parameters()
+                    .min_member_count
+        });
+        let upload_count = match (pending_count, is_underfilled) {
+            (0, true) => 0,
+            _ => (pending_count + 1) * self.count_nodes(),
+        };
         let member_count = log.count_members();
         let expected_count = u64::from(member_count) + upload_count as u64;
         let revoked_count = self.revocations.count_devices() as u64;
