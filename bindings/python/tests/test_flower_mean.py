@@ -336,3 +336,22 @@ def test_a_model_that_no_node_could_return_is_refused_before_training(tensors, c
     schema = onesum.Schema(model, clip=4, max_weight=1, noise_multiplier=0, **options)
     with pytest.raises(ValueError, match=message):
         start_round(schema, model | tensors)
+
+
+def test_frozen_tensors_keep_their_bits_under_a_server_optimizer(monkeypatch):
+    frozen = {
+        "mask": np.float32([0.1, -np.inf]),
+        "multipliers": np.int64([0x2545F4914F6CDD1D]),
+        "quantized": np.int8([100]),
+    }
+    mock_averager(monkeypatch, _strategy, {"query": MODEL["query"] + 0.25})
+    with np.errstate(invalid="ignore"):
+        arrays = run_strategy(FedAdam(fraction_evaluate=0), {"query": MODEL["query"]} | frozen)
+    for name, tensor in frozen.items():
+        np.testing.assert_array_equal(arrays[name].numpy(), tensor, strict=True)
+
+    mock_averager(monkeypatch, _workflow, {"0": MODEL["query"] + 0.25})
+    model = [MODEL["query"], frozen["multipliers"], frozen["quantized"]]
+    strategy = legacy_strategy.FedAvgM(initial_parameters=ndarrays_to_parameters(model))
+    for actual, tensor in zip(run_workflow(strategy, model)[1:], model[1:], strict=True):
+        np.testing.assert_array_equal(actual, tensor, strict=True)

@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from onesum.flower._tensors import Tensors, get_layout, is_tensor_list
 
 # These overflow when a strategy multiplies them by the total weight.
-WIDE_TYPES = {"float16": "float32", "int32": "int64"}
+WIDE_TYPES = {"float16": "float32"} | dict.fromkeys(
+    ["int8", "int16", "int32", "uint8", "uint16", "uint32"], "int64"
+)
 
 
 def build_strategy_input(mean: Tensors, model: Tensors) -> Tensors:
@@ -42,7 +44,7 @@ def build_next_model(result: Tensors, mean: Tensors, model: Tensors, baseline: T
         elif name in mean:
             restored[name] = convert_type(tensor, mean[name].dtype)
         elif is_completed and name in model:
-            restored[name] = convert_type(tensor, model[name].dtype)
+            restored[name] = model[name]
     return model | restored if is_prefix(mean, model) else restored
 
 
