@@ -18,7 +18,7 @@ The first version stopped at F. A second lineage then lost the optimizer's momen
 ## Limits
 
 - A trainer chooses the new values, as it chooses the initial model. `verify-model` counts them.
-- While a reshape is pending, each step builds and hashes two models.
+- While a reshape is pending, each step builds and hashes one more model.
 - A `Simulation` has one schema.
 
 ## Reshapes under faults

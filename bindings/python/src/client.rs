@@ -2,8 +2,8 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use onesum_client::{
@@ -21,7 +21,7 @@ use url::Url;
 
 use crate::arrays::{Encoding, OwnedUpdate, copy_values};
 use crate::device::Device;
-use crate::errors::{IntoPyErr, IntoPyResult, convert_refusal};
+use crate::errors::{IntoPyErr, IntoPyResult, UnavailableError, convert_refusal};
 use crate::follower::{Follower, Item};
 use crate::keys::{DELEGATE_KEY, TRAINER_KEY};
 use crate::model::{check_shapes, format_model, resolve_model};
@@ -51,6 +51,13 @@ pub(crate) struct Client {
     /// Only the calls that change a task read the file.
     delegate_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
+    /// The task that the constructor could not look up in an outage. Its client then stands for this one.
+    deferred_task: Option<DeferredTask>,
+}
+
+struct DeferredTask {
+    name: String,
+    client: OnceLock<Box<Client>>,
 }
 
 #[pymethods]
@@ -101,7 +108,16 @@ impl Client {
             ..client
         };
         match task {
-            Some(name) => client.for_task(trust.py(), name),
+            Some(name) => match client.for_task(trust.py(), name) {
+                Err(error) if error.is_instance_of::<UnavailableError>(trust.py()) => Ok(Self {
+                    deferred_task: Some(DeferredTask {
+                        name: name.into(),
+                        client: OnceLock::new(),
+                    }),
+                    ..client
+                }),
+                result => result,
+            },
             None if task_trust.task.versions().is_empty() => Ok(client),
             None => client.with_versions(task_trust.task.versions(), false),
         }
@@ -109,7 +125,7 @@ impl Client {
 
     /// Returns a client of the task with this id, or else of the latest task with this name.
     pub fn for_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
-        let found = block_on(py, self.get_inner(py)?.for_task(name))?;
+        let found = block_on(py, self.get_own_inner(py)?.for_task(name))?;
         let is_found_by_name = found.trust().task.id().to_string() != name;
         self.with_versions(found.trust().task.versions(), is_found_by_name)
     }
@@ -416,13 +432,13 @@ impl Client {
         training_token: Option<String>,
     ) -> PyResult<PreparedUpload> {
         let (py, update) = (update.py(), self.extract_update(update, model)?);
-        if open_round.0.round.task().id() != self.trust.task.id() {
+        let task_trust = &self.resolve_task(py)?.trust;
+        if open_round.0.round.task().id() != task_trust.task.id() {
             return Err(PyValueError::new_err(
                 "open_round is of another task than the client",
             ));
         }
-        let base_path = self
-            .trust
+        let base_path = task_trust
             .build_base_path()
             .map_err(ClientError::from)
             .into_py_result()?;
@@ -442,12 +458,12 @@ impl Client {
             return Err(convert_refusal(message, ErrorCode::RoundClosed));
         }
         let last_receipt_header = py
-            .detach(|| onesum_client::load_receipt_header(&store, &self.trust.task))
+            .detach(|| onesum_client::load_receipt_header(&store, &task_trust.task))
             .into_py_result()?;
         // The round has the latest policy.
         let trust = onesum_protocol::Trust {
             task: round.task().clone(),
-            ..(*self.trust).clone()
+            ..(**task_trust).clone()
         };
         let inner = py
             .detach(move || prepare_upload_with_threads(&store, &round, &update, self.thread_count))
@@ -632,7 +648,9 @@ impl Client {
     fn __getstate__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         [(
             "is_found_by_name",
-            self.is_found_by_name.load(Ordering::Relaxed),
+            self.resolve_task(py)?
+                .is_found_by_name
+                .load(Ordering::Relaxed),
         )]
         .into_py_dict(py)
     }
@@ -668,13 +686,31 @@ impl Client {
             thread_count: NonZeroUsize::MIN,
             trainer_key_path,
             inner: Mutex::new(ProcessLocal::EMPTY),
+            deferred_task: None,
         };
         client.get_inner(py)?;
         Ok(client)
     }
 
-    /// Returns this process's client. The GIL keeps `os.fork` out of the critical section.
-    pub fn get_inner(&self, _py: Python<'_>) -> PyResult<onesum_client::Client> {
+    /// Returns this process's client of the task.
+    pub fn get_inner(&self, py: Python<'_>) -> PyResult<onesum_client::Client> {
+        self.resolve_task(py)?.get_own_inner(py)
+    }
+
+    /// Returns the client of any deferred task, which it looks up once, or else `self`.
+    fn resolve_task(&self, py: Python<'_>) -> PyResult<&Self> {
+        let Some(DeferredTask { name, client }) = &self.deferred_task else {
+            return Ok(self);
+        };
+        if let Some(client) = client.get() {
+            return Ok(client);
+        }
+        let found = self.for_task(py, name)?;
+        Ok(client.get_or_init(|| found.into()))
+    }
+
+    /// Returns this process's client of `self.trust`. The GIL keeps `os.fork` out of the critical section.
+    fn get_own_inner(&self, _py: Python<'_>) -> PyResult<onesum_client::Client> {
         let create = || {
             let (trust, urls) = (Arc::clone(&self.file_trust), self.urls.clone());
             onesum_client::Client::with_options(trust, urls, self.options.clone())
@@ -720,6 +756,7 @@ impl Client {
             trainer_key_path: self.trainer_key_path.clone(),
             delegate_key_path: self.delegate_key_path.clone(),
             inner: Mutex::new(ProcessLocal::EMPTY),
+            deferred_task: None,
         })
     }
 

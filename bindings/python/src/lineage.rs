@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use numpy::PyReadonlyArray1;
-use onesum_client::Wait;
+use onesum_client::{ClientError, Gap, Wait};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_tensors::WeightedMean;
@@ -269,13 +269,15 @@ impl Lineage {
             .into_py_result()
     }
 
-    /// Fetches, verifies and records the round. `timeout` limits only the wait for its outcome.
+    /// Fetches, verifies and records the round. `timeout` limits only the wait for its outcome. `reshape_model`
+    /// gets the schema of a certified sum for which the lineage has no model.
     fn record_round(
         &self,
         py: Python<'_>,
         client: &Client,
         round_number: u64,
         timeout: f64,
+        reshape_model: &Bound<'_, PyAny>,
     ) -> PyResult<TrainingStep> {
         let (client, round) = (client.get_inner(py)?, RoundNumber(round_number));
         let mut step = TrainingStep {
@@ -285,14 +287,7 @@ impl Lineage {
         let fetch = separate_loss(separate_gap(client.fetch_outcome(round, Wait::UntilFinal)));
         let outcome = match block_on_with_timeout(py, Some(timeout), fetch)? {
             Ok(Ok(outcome)) => outcome,
-            Ok(Err(gap)) => {
-                py.detach(|| self.0.lock().record_gap(&client.get_latest_trust(), gap))
-                    .into_py_result()?;
-                return Ok(TrainingStep {
-                    abort_reason: Some(GAP_REASON),
-                    ..step
-                });
-            }
+            Ok(Err(gap)) => return self.record_gap(py, &client, gap),
             Err(reason) => return self.record_skip(py, step, reason),
         };
         let (statement, mut sum) = (outcome.outcome(), None);
@@ -306,14 +301,24 @@ impl Lineage {
                 );
                 return self.record_skip(py, step, reason);
             }
-            match block_on(py, separate_loss(client.download_sum(&outcome)))? {
-                Ok(bytes) => sum = Some(bytes),
+            let download = separate_file_gap(&client, round, client.download_sum(&outcome));
+            match block_on(py, separate_loss(download))? {
+                Ok(Ok(bytes)) => sum = Some(bytes),
+                Ok(Err(gap)) => return self.record_gap(py, &client, gap),
                 Err(reason) => return self.record_skip(py, step, reason),
+            }
+            let spec = outcome.round().task();
+            if let Some(digest) = spec.parameters().schema_digest
+                && py.detach(|| self.0.lock().find_published_model(digest).is_none())
+                && let Some(schema) = block_on(py, client.fetch_schema(spec))?
+            {
+                reshape_model.call1((Schema(schema),))?;
             }
         }
         // Without its list, the round counts against every device's privacy.
         if py.detach(|| self.0.lock().needs_members(&outcome))
-            && let Ok(list) = block_on(py, separate_loss(client.download_members(&outcome)))?
+            && let download = separate_file_gap(&client, round, client.download_members(&outcome))
+            && let Ok(Ok(list)) = block_on(py, separate_loss(download))?
         {
             (py.detach(|| self.0.lock().store_members(&outcome, &list))).into_py_result()?;
         }
@@ -361,6 +366,21 @@ impl Lineage {
 }
 
 impl Lineage {
+    fn record_gap(
+        &self,
+        py: Python<'_>,
+        client: &onesum_client::Client,
+        gap: Gap,
+    ) -> PyResult<TrainingStep> {
+        py.detach(|| self.0.lock().record_gap(&client.get_latest_trust(), gap))
+            .into_py_result()?;
+        Ok(TrainingStep {
+            round_number: gap.round.0,
+            abort_reason: Some(GAP_REASON),
+            ..TrainingStep::default()
+        })
+    }
+
     fn record_skip(
         &self,
         py: Python<'_>,
@@ -380,10 +400,26 @@ impl Lineage {
     }
 }
 
+/// Separates the gap that has a file of `round` from the errors of `download`. A cache can keep the outcome of a round
+/// that a recovery has lost.
+async fn separate_file_gap<T>(
+    client: &onesum_client::Client,
+    round: RoundNumber,
+    download: impl Future<Output = Result<T, ClientError>>,
+) -> Result<Result<T, Gap>, ClientError> {
+    match download.await {
+        Err(error) if error.code() == Some(ErrorCode::RoundInGap) => {
+            let gap = Gap::find(&client.fetch_epochs().await?.task, round);
+            gap.map(Err).ok_or(error)
+        }
+        result => result.map(Ok),
+    }
+}
+
 /// Separates the message of a file that the service no longer has from the errors of `fetch`.
 async fn separate_loss<T>(
-    fetch: impl Future<Output = Result<T, onesum_client::ClientError>>,
-) -> Result<Result<T, String>, onesum_client::ClientError> {
+    fetch: impl Future<Output = Result<T, ClientError>>,
+) -> Result<Result<T, String>, ClientError> {
     match fetch.await {
         Err(error)
             if matches!(

@@ -226,15 +226,17 @@ impl Schema {
         )
     }
 
-    /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It knows neither the task
-    /// nor the member count. `model` is the round's, whose own clip norm scales the floats, or `None`.
-    #[pyo3(signature = (sum, *, model))]
+    /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It does not know the task.
+    /// `model` is the round's, whose own clip norm scales the floats, or `None`. The standard errors depend
+    /// on `member_count`, whose default is the least count that explains the sum.
+    #[pyo3(signature = (sum, *, model, member_count = None))]
     fn decode_sum(
         &self,
         sum: &Bound<'_, PyAny>,
         model: Option<&Bound<'_, PyAny>>,
+        member_count: Option<u32>,
     ) -> PyResult<WeightedMean> {
-        self.decode_array(sum, None, resolve_model(model)?)
+        self.decode_array(sum, member_count, resolve_model(model)?)
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (String, bool))> {

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use half::f16;
 use onesum_crypto::MAX_CLIENTS;
-use onesum_protocol::ModelDigest;
+use onesum_protocol::{ModelDigest, ValueType};
 
 use crate::float::clamp_magnitude;
 use crate::integer::{Digits, divide_rounding};
-use crate::noise::NoisePlan;
+use crate::noise::{NoisePlan, ROUNDING_VARIANCE};
+use crate::round_clip_norm::compute_clip_scale;
 use crate::schema::{Encoding, Segment};
 use crate::{DataType, DecodeError, Schema, Tensor, Values};
 
@@ -52,13 +53,60 @@ impl Schema {
     /// members can have; a version 1 sum beyond that has no mean. Integer means are exact, rounded
     /// to the nearest integer with ties to even.
     ///
-    /// Without `member_count`, a schema with noise estimates it from the tensors. `model` is the one that the
+    /// Without `member_count`, it is estimated from the total weight and from any noise. `model` is the one that the
     /// round's outcome names. It has no default, since its own clip norm scales the floats.
     pub fn decode_for_model(
         &self,
         sum: &[i64],
         member_count: Option<u32>,
         model: ModelDigest,
+    ) -> Result<WeightedMean, DecodeError> {
+        let clip_scale = compute_clip_scale(self.compute_float_scale(model));
+        self.decode_with_clip_scale(sum, member_count, model, clip_scale)
+    }
+
+    /// Decodes as releases before 0.6.0 did, in which a model's smaller clip norm also reduced each clip.
+    /// A replay of their lineages needs the same bits.
+    pub fn decode_with_scaled_clips(
+        &self,
+        sum: &[i64],
+        member_count: u32,
+        model: ModelDigest,
+    ) -> Result<WeightedMean, DecodeError> {
+        self.decode_with_clip_scale(
+            sum,
+            Some(member_count),
+            model,
+            self.compute_float_scale(model),
+        )
+    }
+
+    /// Returns the standard deviation that the members' rounding gives each float of the tensor `name` in a mean,
+    /// also a float that no member has changed. Updates far below the clips give less. It is `None` unless the
+    /// tensor's floats are rotated.
+    pub fn estimate_rounding_deviation(
+        &self,
+        name: &str,
+        member_count: u32,
+        total_weight: u64,
+        model: ModelDigest,
+    ) -> Option<f64> {
+        let index = (self.parameters().tensors.iter()).position(|spec| spec.name == name)?;
+        match (self.value_type(), self.segments[index].encoding) {
+            (ValueType::Floats { .. }, Encoding::Float { step, .. }) => {
+                let sum_deviation = (ROUNDING_VARIANCE * f64::from(member_count)).sqrt();
+                Some(sum_deviation * step * self.compute_float_scale(model) / total_weight as f64)
+            }
+            _ => None,
+        }
+    }
+
+    fn decode_with_clip_scale(
+        &self,
+        sum: &[i64],
+        member_count: Option<u32>,
+        model: ModelDigest,
+        clip_scale: f64,
     ) -> Result<WeightedMean, DecodeError> {
         self.check_decoding()?;
         if sum.len() != self.dimension() {
@@ -68,9 +116,9 @@ impl Schema {
             });
         }
         let max_weight = f64::from(self.parameters().max_weight);
-        let min_total = self.get_noise_plan().map_or(0.0, |plan| {
-            let estimate = || plan.estimate_member_count(self.compute_excess_norm(sum));
-            plan.compute_weight_threshold(member_count.unwrap_or_else(estimate)) * max_weight
+        let estimated_count = member_count.unwrap_or_else(|| self.estimate_member_count(sum));
+        let min_total = (self.get_noise_plan()).map_or(0.0, |plan| {
+            plan.compute_weight_threshold(estimated_count) * max_weight
         });
         let member_count = member_count.unwrap_or(MAX_CLIENTS);
         let max_total = f64::from(member_count) * max_weight;
@@ -100,7 +148,7 @@ impl Schema {
             let sums = &sum[segment.range.clone()];
             let values = match segment.encoding {
                 Encoding::Float { clip, step } => {
-                    let (clip, step) = (clip * float_scale, step * float_scale);
+                    let (clip, step) = (clip * clip_scale, step * float_scale);
                     let scale = step * step_ratio / float_divisor;
                     match &restored {
                         Some(floats) => decode_floats(
@@ -130,11 +178,22 @@ impl Schema {
             metric_standard_errors: self.estimate_standard_errors(
                 &metrics,
                 total_weight,
-                member_count,
+                estimated_count,
             ),
             metrics,
             total_weight,
         })
+    }
+
+    /// Returns the least member count that explains the total weight of `sum` and the noise in its tensors.
+    fn estimate_member_count(&self, sum: &[i64]) -> u32 {
+        let parameters = self.parameters();
+        let weight_count = self.decode_weight(sum) / f64::from(parameters.max_weight);
+        let noise_count = (self.get_noise_plan())
+            .map_or(parameters.get_min_member_count(), |plan| {
+                plan.estimate_member_count(self.compute_excess_norm(sum))
+            });
+        noise_count.max((weight_count as u32).min(MAX_CLIENTS))
     }
 
     /// Returns how many of the budget's steps one step of a sum stands for.

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 use crate::float::{NotFinite, Quantizer, scale_clipped, sum_clipped_squares};
 use crate::integer::Digits;
 use crate::noise::add_update_noise;
+use crate::round_clip_norm::compute_clip_scale;
 use crate::schema::Encoding;
 use crate::tensor_hash::hash_tensors;
 use crate::{EncodeError, EncodedUpdate, EncodedValues, Model, Schema, Tensor, Values};
@@ -170,7 +171,7 @@ impl Schema {
             let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
                 Encoding::Float { clip, step } => {
-                    let (clip, step) = (clip * float_scale, step * float_scale);
+                    let (clip, step) = (clip * compute_clip_scale(float_scale), step * float_scale);
                     let scale = norm_scale * f64::from(weight) / step;
                     let range = segment.range.clone();
                     let count = match rotation {
@@ -263,8 +264,9 @@ impl Schema {
             .collect();
         // In the order of the update, so that the schema's order cannot change a rounding error.
         floats.sort_by_key(|&(start, ..)| start);
+        let clip_scale = compute_clip_scale(float_scale);
         let squared_norm: f64 = (floats.into_iter())
-            .map(|(_, tensor, clip)| compute_squared_norm(&tensor.values, clip * float_scale))
+            .map(|(_, tensor, clip)| compute_squared_norm(&tensor.values, clip * clip_scale))
             .sum();
         (clip_norm * float_scale / squared_norm.sqrt()).min(1.0)
     }

@@ -28,8 +28,8 @@ const WEIGHT_DEVIATION_COUNT: f64 = 5.0;
 /// The noise has a deviation of 2 coarse steps. With 1, the rounding errors of a few members would leak.
 const LOG_COARSE_SIGMA: u32 = 1;
 
-/// The variance of the rounding to coarse steps, whose fractions the noise makes uniform.
-const ROUNDING_VARIANCE: f64 = 1.0 / 6.0;
+/// The variance of an unbiased rounding whose fractions are uniform, as the noise or the rotation makes them.
+pub(crate) const ROUNDING_VARIANCE: f64 = 1.0 / 6.0;
 
 /// The scales of a schema with noise, in the fine steps that precede the noise. A *scalar* is the weight or a metric.
 #[derive(Clone, Debug, PartialEq)]

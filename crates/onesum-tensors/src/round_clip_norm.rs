@@ -74,7 +74,7 @@ impl Schema {
         self.version == Version::V3 && self.parameters().clip_norm.is_some()
     }
 
-    /// Returns the factor by which `model` scales the clip norm, and with it each clip and step of the floats.
+    /// Returns the factor by which `model` scales the clip norm, and with it the step of the floats.
     /// The integers of an update keep their bounds and their noise.
     pub(crate) fn compute_float_scale(&self, model: ModelDigest) -> f64 {
         match (
@@ -85,4 +85,10 @@ impl Schema {
             _ => 1.0,
         }
     }
+}
+
+/// Returns the factor of each float's clip, for the result of [`Schema::compute_float_scale`]. A smaller clip norm
+/// keeps the clips: they would otherwise shrink a sparse update before its norm is compared with the clip norm.
+pub(crate) fn compute_clip_scale(float_scale: f64) -> f64 {
+    float_scale.max(1.0)
 }

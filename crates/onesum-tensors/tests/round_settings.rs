@@ -147,3 +147,25 @@ fn a_schema_of_metrics_alone_spends_its_whole_privacy_cost_on_them() {
     let ratio = variance.sqrt() / (1.03 * 2.0 * 3_f64.sqrt() / 1_000.0);
     assert!((0.6..1.45).contains(&ratio), "{ratio}");
 }
+
+#[test]
+fn a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm() {
+    let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": 0.5, "clip_norm": 8,
+        "noise_multiplier": 0, "metrics": {"is_clipped": 1},
+        "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
+    let schema = Schema::from_json(&text.to_string()).unwrap();
+    // The clip leaves four values of 0.5, whose norm is 1.
+    let change = Vec::from_iter((0..LENGTH).map(|index| f64::from(index < 4)));
+    let change = [Tensor::new("weights", [LENGTH], change)];
+    for (clip_norm, expected, is_clipped) in [(2.0, 0.5, 0.0), (0.5, 0.25, 1.0)] {
+        let digest = build_model().with_clip_norm(clip_norm).unwrap().digest();
+        let update = schema.encode(&change, 1, &SigningKey::generate(), Model::Digest(digest));
+        let sum = Vec::from_iter(update.unwrap().values.iter().copied().map(i64::from));
+        let mean = schema.decode_for_model(&sum, Some(1), digest).unwrap();
+        let Values::Float64(values) = &mean.tensors[0].values else {
+            panic!("the schema has float64");
+        };
+        assert!((values[0] - expected).abs() < 1e-4, "{}", values[0]);
+        assert!((mean.metrics["is_clipped"] - is_clipped).abs() < 1e-4);
+    }
+}

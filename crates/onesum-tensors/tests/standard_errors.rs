@@ -67,3 +67,25 @@ fn a_round_without_weight_has_an_infinite_error() {
     let mean = run_round(&schema, [0, 0], &mut StdRng::seed_from_u64(1));
     assert_eq!(mean.metric_standard_errors["loss"], f64::INFINITY);
 }
+
+#[test]
+fn without_a_member_count_the_error_is_nearly_the_same() {
+    let schema = build_schema(5.0, 1, json!({"loss": 4, "loss_squared": 16}));
+    let (mut sum, key) = (vec![0; schema.dimension()], SigningKey::generate());
+    let metrics = BTreeMap::from([("loss".to_owned(), 2.0)]);
+    for member_count in 1..=8 * MEMBER_COUNT {
+        let update = schema.encode_with_metrics(&[], &metrics, 1, &key, Model::None);
+        (sum.iter_mut().zip(&update.unwrap().values))
+            .for_each(|(sum, &value)| *sum += i64::from(value));
+        if [MEMBER_COUNT, 8 * MEMBER_COUNT].contains(&member_count) {
+            let [actual, expected] = [None, Some(member_count)].map(|count| {
+                let mean = schema.decode_for_model(&sum, count, ModelDigest::NONE);
+                mean.unwrap().metric_standard_errors["loss"]
+            });
+            assert!(
+                (0.8..1.25).contains(&(actual / expected)),
+                "{actual} {expected}"
+            );
+        }
+    }
+}

@@ -1,8 +1,8 @@
 //! The files of a lineage. Each is replaced atomically, and `lineage.json` names only files that are durable.
 
 use std::fmt::Display;
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use onesum_client::{FileError, read_file, read_text_file, verify_outcome, write_file_atomically};
 use onesum_protocol::catalogue::TaskVersions;
@@ -24,7 +24,12 @@ pub(crate) const INITIAL_MODEL_FILE: &str = "initial.safetensors";
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint.bin";
 pub(crate) const ROUNDS_DIRECTORY: &str = "rounds";
 
-const VERSION: u32 = 2;
+/// The trainer's loop stores the model of a round here as `ROUND-DIGEST`, from before it is published until the
+/// round is recorded.
+const PUBLISHED_DIRECTORY: &str = "published";
+
+const VERSION: u32 = 3;
+const PREVIOUS_VERSION: u32 = 2;
 
 /// Above the largest model, sum and checkpoint, and a manifest of a million rounds.
 const MAX_FILE_BYTES: usize = 1 << 30;
@@ -34,6 +39,9 @@ const MAX_FILE_BYTES: usize = 1 << 30;
 pub(crate) struct Manifest {
     version: u32,
     pub(crate) is_simulated: bool,
+    /// The number of first steps that have the arithmetic of version 2.
+    #[serde(default)]
+    pub(crate) version_2_step_count: usize,
     pub(crate) steps: Vec<Step>,
 }
 
@@ -82,11 +90,29 @@ pub(crate) enum Event {
     },
 }
 
+impl Event {
+    /// Returns the round that the lineage records after this event, if the event changes it.
+    pub(crate) fn get_next_round(&self) -> Option<RoundNumber> {
+        match *self {
+            Self::Start { round }
+            | Self::Gap {
+                next_round: round, ..
+            } => Some(round),
+            Self::Sum { round }
+            | Self::SimulatedSum { round, .. }
+            | Self::Abort { round }
+            | Self::Skip { round, .. } => Some(round.next()),
+            Self::Configuration { .. } | Self::Publication { .. } | Self::Reshape(_) => None,
+        }
+    }
+}
+
 impl Manifest {
     pub(crate) fn new(is_simulated: bool) -> Self {
         Self {
             version: VERSION,
             is_simulated,
+            version_2_step_count: 0,
             steps: Vec::new(),
         }
     }
@@ -115,6 +141,13 @@ impl Archive {
 
         self.parse_text(MANIFEST_FILE, |text| match serde_json::from_str(text)? {
             Header { version: VERSION } => serde_json::from_str(text),
+            Header {
+                version: PREVIOUS_VERSION,
+            } => serde_json::from_str(text).map(|manifest: Manifest| Manifest {
+                version: VERSION,
+                version_2_step_count: manifest.steps.len(),
+                ..manifest
+            }),
             Header { version } => Err(serde::de::Error::custom(format!(
                 "it has format version {version}, which this release cannot read"
             ))),
@@ -154,6 +187,19 @@ impl Archive {
     ) -> Result<VerifiedOutcome, LineageError> {
         verify_outcome(task, round, &self.read_bytes(&build_outcome_name(round))?)
             .map_err(|cause| LineageError::InvalidRound { round, cause })
+    }
+
+    /// Returns the last round for which the trainer has stored a model to publish.
+    pub(crate) fn find_last_published_round(&self) -> Result<Option<RoundNumber>, FileError> {
+        let path = self.resolve(PUBLISHED_DIRECTORY);
+        let entries = match fs::read_dir(&path).and_then(Result::<Vec<_>, _>::from_iter) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(|cause| FileError::new("read", &path, cause))?,
+        };
+        let parse_round = |entry: &fs::DirEntry| {
+            (entry.file_name().to_str()?.split_once('-')?.0.parse().ok()).map(RoundNumber)
+        };
+        Ok(entries.iter().filter_map(parse_round).max())
     }
 
     pub(crate) fn read_initial_model(&self) -> Result<ModelFile, LineageError> {

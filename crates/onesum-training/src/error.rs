@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use onesum_client::FileError;
-use onesum_protocol::{EpochError, ModelDigest, RoundNumber, VerificationError};
+use onesum_protocol::{Digest, EpochError, ModelDigest, RoundNumber, VerificationError};
 use onesum_tensors::{DecodeError, ModelFileError, SafetensorsError, TaskMismatch};
 
 use crate::Optimizer;
@@ -50,6 +50,8 @@ pub enum LineageError {
         previous: String,
         next: String,
     },
+    #[error("the lineage has a reshape to the schema {0}, which its model already has")]
+    RedundantReshape(Digest),
     #[error("{} has no lineage yet, so it needs an initial model", .0.display())]
     NoInitialModel(PathBuf),
     #[error("{} has other files than a lineage's; choose an empty directory", .0.display())]

@@ -5,12 +5,14 @@
 //! same code on the archive's files. The crate does no network I/O.
 
 mod archive;
+mod checkpoint;
 mod error;
 mod optimizer;
 mod privacy;
 mod publication;
 mod replay;
 mod reshape;
+mod rounding_error;
 mod training;
 mod verification;
 mod weights;

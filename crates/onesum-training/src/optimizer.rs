@@ -39,23 +39,24 @@ pub(crate) struct Moments {
 }
 
 impl Moments {
-    /// Returns the moments of the reshaped tensor, as if each new element had had only changes of zero.
-    pub(crate) fn reshape_tensor(&self, previous_shape: &[usize], shape: &[usize]) -> Self {
-        let [first, second] = [&self.first, &self.second].map(|previous| {
-            let length = if previous.is_empty() {
-                0
-            } else {
-                shape.iter().product()
-            };
-            let mut moment = vec![0.0; length];
-            copy_shared_elements((previous, previous_shape), (&mut moment, shape));
-            moment
-        });
-        Self {
-            first,
-            second,
-            ..*self
+    /// Takes the corrections of `source`, and its moments at each index that both shapes have. The other elements of
+    /// unused moments start as if they had had only changes of zero.
+    pub(crate) fn copy_shared_moments(
+        &mut self,
+        shape: &[usize],
+        source: &Self,
+        source_shape: &[usize],
+    ) {
+        for (moment, source) in [
+            (&mut self.first, &source.first),
+            (&mut self.second, &source.second),
+        ] {
+            if !source.is_empty() {
+                moment.resize(shape.iter().product(), 0.0);
+                copy_shared_elements((source, source_shape), (moment, shape));
+            }
         }
+        self.corrections = source.corrections;
     }
 }
 
@@ -85,6 +86,11 @@ impl Optimizer {
         is_valid
             .then_some(())
             .ok_or(LineageError::InvalidOptimizer(*self))
+    }
+
+    /// Whether a change of any size can move a weight by the whole learning rate.
+    pub(crate) fn normalizes_changes(&self) -> bool {
+        matches!(self, Self::FedAdam { .. })
     }
 
     /// Whether the moments of `self` mean the same to `other`.

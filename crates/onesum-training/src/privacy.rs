@@ -6,11 +6,14 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use onesum_client::read_trust_file;
-use onesum_protocol::{DeviceId, MemberSet, RoundNumber, Trust, Verdict, VerifiedOutcome};
+use onesum_protocol::{DeviceId, MemberSet, RoundNumber, Task, Trust, Verdict, VerifiedOutcome};
 use onesum_tensors::{Guarantee, Schema};
 
 use crate::LineageError;
 use crate::archive::{Archive, Event, TRUST_FILE, build_members_name};
+
+/// The service takes a model for at most this many rounds after the open one.
+const MAX_UNRECORDED_ROUND_COUNT: usize = 64;
 
 /// What the rounds of one lineage have cost the device that they cost most.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,9 +27,10 @@ pub struct RunPrivacy {
     pub device_count: u64,
     /// The most lists that have one device.
     pub max_rounds_per_device: u32,
-    /// The least difference between the numbers of two rounds of one device.
+    /// The least difference between the numbers of two rounds of one device, without the rounds in gaps.
     pub min_separation: Option<u64>,
-    /// The rounds that may have a sum, and have no member list in the archive.
+    /// The rounds that may have a sum, and have no member list in the archive. They include those that the trainer
+    /// has given a model, and has not recorded.
     pub unlisted_rounds: Vec<RoundNumber>,
     /// The first round of each gap of a recovery. Nothing shows what a gap's rounds released, so they are not counted.
     pub gap_rounds: Vec<RoundNumber>,
@@ -35,7 +39,8 @@ pub struct RunPrivacy {
 struct Participation {
     zcdp: f64,
     round_count: u32,
-    last_round: RoundNumber,
+    /// The number of rounds before the device's last one.
+    last_position: u64,
 }
 
 /// Reads the archive in `directory`. The default of `trust` is the archive's copy. Blocks on the CPU and the disk.
@@ -45,6 +50,8 @@ pub fn compute_run_privacy(
     dishonest_share: f64,
 ) -> Result<RunPrivacy, LineageError> {
     let archive = Archive(directory.into());
+    // A running trainer deletes a round's model after it has recorded the round, so this is read first.
+    let last_published_round = archive.find_last_published_round()?;
     let manifest = archive.read_manifest()?;
     if manifest.is_simulated {
         return Err(LineageError::Simulated);
@@ -59,7 +66,9 @@ pub fn compute_run_privacy(
     let mut accountant = Accountant::default();
     // The most that a round of an unknown schema can have cost.
     let mut max_cost = compute_cost(&archive.read_schema()?)?;
+    let mut next_round = None;
     for step in &manifest.steps {
+        next_round = step.event.get_next_round().or(next_round);
         match step.event {
             Event::Reshape(digests) => {
                 let schema = archive.read_later_schema(digests.schema_digest)?;
@@ -72,13 +81,23 @@ pub fn compute_run_privacy(
                         Some(digest) => compute_cost(&archive.find_schema(digest)?)?,
                         None => max_cost,
                     };
-                    accountant.add_round(round, cost, read_members(&archive, &outcome)?);
+                    accountant.add_round(
+                        &trust.task,
+                        round,
+                        cost,
+                        read_members(&archive, &outcome)?,
+                    );
                 }
             }
-            Event::Skip { round, .. } => accountant.add_round(round, max_cost, None),
+            Event::Skip { round, .. } => accountant.add_round(&trust.task, round, max_cost, None),
             Event::Gap { round, .. } => accountant.gap_rounds.push(round),
             Event::SimulatedSum { .. } => return Err(LineageError::Simulated),
             Event::Configuration { .. } | Event::Publication { .. } | Event::Start { .. } => {}
+        }
+    }
+    if let Some((first, last)) = next_round.zip(last_published_round) {
+        for round in (first.0..=last.0).take(MAX_UNRECORDED_ROUND_COUNT) {
+            accountant.add_round(&trust.task, RoundNumber(round), max_cost, None);
         }
     }
     Ok(accountant.into_report())
@@ -121,26 +140,33 @@ struct Accountant {
 }
 
 impl Accountant {
-    fn add_round(&mut self, round: RoundNumber, zcdp: f64, members: Option<Vec<DeviceId>>) {
+    fn add_round(
+        &mut self,
+        task: &Task,
+        round: RoundNumber,
+        zcdp: f64,
+        members: Option<Vec<DeviceId>>,
+    ) {
         let Some(members) = members else {
             self.unlisted_rounds.push(round);
             self.unlisted_zcdp += zcdp;
             return;
         };
         self.round_count += 1;
+        let position = task.count_rounds_before(round);
         for device_id in members {
             let device = self.devices.entry(device_id).or_insert(Participation {
                 zcdp: 0.0,
                 round_count: 0,
-                last_round: round,
+                last_position: position,
             });
             if device.round_count > 0 {
-                let separation = round.0.abs_diff(device.last_round.0);
+                let separation = position.abs_diff(device.last_position);
                 self.min_separation = Some(separation.min(self.min_separation.unwrap_or(u64::MAX)));
             }
             device.zcdp += zcdp;
             device.round_count += 1;
-            device.last_round = round;
+            device.last_position = position;
         }
     }
 

@@ -3,15 +3,17 @@
 //! Invariant: an event that fails changes nothing.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::{Gap, find_previous_round, find_spec};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome};
-use onesum_tensors::{Schema, WeightedMean};
+use onesum_tensors::{ModelFile, Schema, WeightedMean};
 
-use crate::archive::{Archive, Event, Step, build_outcome_name, build_sum_name};
+use crate::archive::{Archive, Event, Manifest, Step, build_outcome_name, build_sum_name};
+use crate::checkpoint::{Origin, decode_checkpoint, encode_checkpoint};
 use crate::publication::ModelFiles;
-use crate::reshape::{PendingReshape, ReshapeDigests, reshape_model};
+use crate::reshape::{PendingReshape, ReshapeDigests, ReshapeState, reshape_model};
 use crate::weights::Weights;
 use crate::{LineageError, Optimizer, Publication};
 
@@ -22,15 +24,23 @@ pub(crate) struct Replay {
     pub(crate) state: State,
     /// The model of `state`, under the schema of the latest sum, or else the initial one.
     pub(crate) current: ModelFiles,
-    /// The reshape that `state` names.
-    pending_reshape: Option<PendingReshape>,
-    /// The digests of the initial schema and of the initial model.
-    origin: (Digest, ModelDigest),
+    /// The reshapes that `state` names.
+    pub(crate) pending_reshapes: Vec<PendingReshape>,
+    origin: Origin,
+    version_2_step_count: usize,
+}
+
+/// A round's sum, decoded with the schema and the model that its outcome names.
+struct VerifiedSum {
+    schema_digest: Digest,
+    model_digest: ModelDigest,
+    member_count: u32,
+    mean: WeightedMean,
 }
 
 /// Everything that the events so far determine.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct State {
+pub(crate) struct State<Reshapes = ReshapeState> {
     pub(crate) step_count: usize,
     pub(crate) sum_count: u64,
     pub(crate) next_round: Option<RoundNumber>,
@@ -38,18 +48,19 @@ pub(crate) struct State {
     pub(crate) settings: String,
     pub(crate) publication: Publication,
     /// Present with adaptive clipping. A published model has it rounded.
-    clip_norm: Option<f64>,
-    schema_digest: Digest,
-    pending_reshape: Option<ReshapeDigests>,
+    pub(crate) clip_norm: Option<f64>,
+    pub(crate) schema_digest: Digest,
+    pub(crate) reshapes: Reshapes,
     /// Those of the initial model and of each step's published one, also under a pending reshape.
-    model_digests: BTreeSet<[u8; 32]>,
-    weights: Weights,
+    pub(crate) model_digests: BTreeSet<[u8; 32]>,
+    pub(crate) weights: Weights,
 }
 
 impl Replay {
     /// Starts at the archive's initial model.
     pub(crate) fn new(
         archive: Archive,
+        manifest: &Manifest,
         schema: Schema,
         trust: Option<&Trust>,
     ) -> Result<Self, LineageError> {
@@ -68,13 +79,14 @@ impl Replay {
                 publication: Publication::default(),
                 clip_norm: None,
                 schema_digest: schema.digest(),
-                pending_reshape: None,
+                reshapes: ReshapeState::default(),
                 model_digests: [model.digest().0].into(),
                 weights: Weights::from_model(&schema, &model)?,
             },
             origin: (schema.digest(), model.digest()),
             current: ModelFiles::new(schema, model),
-            pending_reshape: None,
+            pending_reshapes: Vec::new(),
+            version_2_step_count: manifest.version_2_step_count,
             archive,
         })
     }
@@ -101,7 +113,7 @@ impl Replay {
         &mut self,
         event: &Event,
     ) -> Result<Option<WeightedMean>, LineageError> {
-        let mut mean = None;
+        let mut sum = None;
         match *event {
             Event::Configuration {
                 optimizer,
@@ -110,6 +122,7 @@ impl Replay {
                 optimizer.check_ranges()?;
                 if !optimizer.shares_moments(&self.state.optimizer) {
                     self.state.weights.clear_moments();
+                    (self.state.reshapes.retained.iter_mut()).for_each(Weights::clear_moments);
                 }
                 (self.state.optimizer, self.state.settings) = (optimizer, settings.clone());
             }
@@ -122,10 +135,7 @@ impl Replay {
                 self.state.clip_norm = publication.clipping.and(clip_norm);
                 self.state.publication = publication;
             }
-            Event::Reshape(digests) => {
-                let reshape = PendingReshape::load(&self.archive, digests, &self.current.model)?;
-                (self.state.pending_reshape, self.pending_reshape) = (Some(digests), Some(reshape));
-            }
+            Event::Reshape(digests) => self.add_reshape(digests)?,
             Event::Start { round } if self.state.next_round.is_none() => {
                 self.state.next_round = Some(round)
             }
@@ -142,46 +152,74 @@ impl Replay {
                         actual: round,
                     });
                 }
-                if let Some((schema_digest, verified)) = self.verify_round(round, event)? {
-                    self.adopt_schema(schema_digest)?;
-                    mean = Some(verified);
+                sum = self.verify_round(round, event)?;
+                if let Some(sum) = &sum {
+                    self.adopt_schema(sum.schema_digest)?;
+                    self.apply_sum(sum);
                 }
-                self.state.next_round = Some(match *event {
-                    Event::Gap { next_round, .. } => next_round,
-                    _ => round.next(),
-                });
-            }
-        }
-        if let Some(mean) = &mean {
-            self.state.sum_count += 1;
-            // Without weight the mean is zero, which would still move a model by its momentum.
-            if mean.total_weight > 0 {
-                self.state.weights.apply_mean(&self.state.optimizer, mean);
-                // A later schema may have a fixed clip norm.
-                if self.state.publication.check(&self.current.schema).is_ok() {
-                    self.state.clip_norm =
-                        (self.state.publication.clipping.zip(self.state.clip_norm))
-                            .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
-                }
+                self.state.reshapes.is_after_gap |= matches!(event, Event::Gap { .. });
+                self.state.next_round = event.get_next_round();
             }
         }
         self.state.step_count += 1;
-        update_files(
-            &self.state,
-            &mut self.current,
-            self.pending_reshape.as_mut(),
-        )?;
+        self.state.reshapes.pending =
+            Vec::from_iter(self.pending_reshapes.iter().map(|reshape| reshape.digests));
+        update_files(&self.state, &mut self.current, &mut self.pending_reshapes)?;
         let digests = Vec::from_iter(
             self.list_files()
                 .map(|files| files.published_model.digest().0),
         );
         self.state.model_digests.extend(digests);
-        Ok(mean)
+        Ok(sum.map(|sum| sum.mean))
     }
 
-    /// Lists the latest model, and then the same under a pending reshape.
+    /// Whether the next step has the arithmetic of version 2.
+    fn is_version_2_step(&self) -> bool {
+        self.state.step_count < self.version_2_step_count
+    }
+
+    fn apply_sum(&mut self, sum: &VerifiedSum) {
+        let removes_error = self.state.optimizer.normalizes_changes() && !self.is_version_2_step();
+        let (state, schema, mean) = (&mut self.state, &self.current.schema, &sum.mean);
+        state.sum_count += 1;
+        state.reshapes.is_after_gap = false;
+        // Without weight the mean is zero, which would still move a model by its momentum.
+        if mean.total_weight == 0 {
+            return;
+        }
+        state.weights.apply_mean(&state.optimizer, mean, |name| {
+            removes_error
+                .then_some(schema)?
+                .estimate_rounding_deviation(
+                    name,
+                    sum.member_count,
+                    mean.total_weight,
+                    sum.model_digest,
+                )
+        });
+        // A later schema may have a fixed clip norm.
+        if state.publication.check(schema).is_ok() {
+            state.clip_norm = (state.publication.clipping.zip(state.clip_norm))
+                .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
+        }
+    }
+
+    /// Makes a reshape pending, in place of any other to its schema.
+    fn add_reshape(&mut self, digests: ReshapeDigests) -> Result<(), LineageError> {
+        if digests.schema_digest == self.state.schema_digest {
+            return Err(LineageError::RedundantReshape(digests.schema_digest));
+        }
+        let retained = &self.state.reshapes.retained;
+        let reshape = PendingReshape::load(&self.archive, digests, &self.current.model, retained)?;
+        (self.pending_reshapes)
+            .retain(|other| other.digests.schema_digest != digests.schema_digest);
+        self.pending_reshapes.push(reshape);
+        Ok(())
+    }
+
+    /// Lists the latest model, and then the same under each pending reshape.
     pub(crate) fn list_files(&self) -> impl Iterator<Item = &ModelFiles> {
-        let pending = self.pending_reshape.iter().map(|reshape| &reshape.files);
+        let pending = self.pending_reshapes.iter().map(|reshape| &reshape.files);
         [&self.current].into_iter().chain(pending)
     }
 
@@ -191,17 +229,28 @@ impl Replay {
             .find(|files| files.schema.digest() == digest)
     }
 
-    /// Completes the pending reshape, if it is to the schema of a certified sum. A catalogue is unsigned, and
-    /// a recovery can undo a reshape, so nothing else may discard a trained value.
+    /// Completes any pending reshape to the schema of a certified sum. A catalogue is unsigned, and a recovery can
+    /// undo a reshape, so nothing else may discard a trained value.
     fn adopt_schema(&mut self, digest: Digest) -> Result<(), LineageError> {
-        if let Some(PendingReshape { files, .. }) = &self.pending_reshape
-            && digest != self.state.schema_digest
-        {
-            self.state.weights =
-                (self.state.weights).reshape_tensors(&files.schema, &files.model)?;
-            (self.current, self.state.schema_digest) = (files.clone(), digest);
-            (self.state.pending_reshape, self.pending_reshape) = (None, None);
-        }
+        let Some(index) = (self.pending_reshapes.iter())
+            .position(|reshape| reshape.digests.schema_digest == digest)
+        else {
+            return Ok(());
+        };
+        let is_recovery = self.state.reshapes.is_after_gap && !self.is_version_2_step();
+        let (state, files) = (&mut self.state, self.pending_reshapes[index].files.clone());
+        let sources = state.reshapes.retained.iter().chain([&state.weights]);
+        let weights = Weights::from_reshaped_model(&files.schema, &files.model, sources)?;
+        let previous = mem::replace(&mut state.weights, weights);
+        (state.reshapes).retain_elements(previous, &state.weights, is_recovery);
+        (self.current, state.schema_digest) = (files, digest);
+        // The rounds of an earlier reshape have passed. A later one stays if its template fits the new model.
+        let later_reshapes = self.pending_reshapes.split_off(index + 1);
+        self.pending_reshapes = Vec::from_iter(later_reshapes.into_iter().filter_map(|reshape| {
+            reshape
+                .rebase(&self.current.model, &state.reshapes.retained)
+                .ok()
+        }));
         Ok(())
     }
 
@@ -210,18 +259,13 @@ impl Replay {
         self.state.model_digests.contains(&digest.0)
     }
 
-    /// Returns the state and its digest.
     pub(crate) fn encode_checkpoint(&self) -> Vec<u8> {
-        let mut bytes = borsh::to_vec(&self.state).expect("no weight is NaN");
-        bytes.extend(self.hash_checkpoint(&bytes).0);
-        bytes
+        encode_checkpoint(&self.state, self.origin)
     }
 
     /// Continues from `checkpoint`, if it is intact and is that of one of `steps`.
     pub(crate) fn restore_checkpoint(&mut self, checkpoint: &[u8], steps: &[Step]) -> Option<()> {
-        let (bytes, digest) = checkpoint.split_last_chunk()?;
-        let state: State =
-            (self.hash_checkpoint(bytes).0 == *digest).then(|| borsh::from_slice(bytes).ok())??;
+        let state = decode_checkpoint(checkpoint, self.origin, steps)?;
         let mut current = self.current.clone();
         if state.schema_digest != self.origin.0 {
             current.schema = self
@@ -230,34 +274,34 @@ impl Replay {
                 .ok()?
                 .into();
         }
-        update_files(&state, &mut current, None).ok()?;
-        let load_reshape = |digests| PendingReshape::load(&self.archive, digests, &current.model);
-        let mut reshape = state.pending_reshape.map(load_reshape).transpose().ok()?;
-        if let Some(reshape) = &mut reshape {
-            (reshape.files.replace_model(
-                reshape.files.model.clone(),
-                state.publication,
-                state.clip_norm,
-            ))
-            .ok()?;
-        }
+        update_files(&state, &mut current, &mut []).ok()?;
+        let load_reshape = |&digests| {
+            PendingReshape::load(
+                &self.archive,
+                digests,
+                &current.model,
+                &state.reshapes.retained,
+            )
+            .ok()
+        };
+        let mut reshapes: Vec<_> = state
+            .reshapes
+            .pending
+            .iter()
+            .map(load_reshape)
+            .collect::<Option<_>>()?;
+        update_reshaped_files(&state, &current.model, &mut reshapes).ok()?;
         let step = steps.get(state.step_count.checked_sub(1)?)?;
         (step.model_digest == current.model.digest())
-            .then(|| (self.state, self.current, self.pending_reshape) = (state, current, reshape))
+            .then(|| (self.state, self.current, self.pending_reshapes) = (state, current, reshapes))
     }
 
-    /// It covers the start of the lineage. A new layout of the state needs a new context.
-    fn hash_checkpoint(&self, bytes: &[u8]) -> Digest {
-        let parts = (self.origin, Digest::hash_bytes(bytes));
-        Digest::hash_in_context("onesum v2 training checkpoint", &parts)
-    }
-
-    /// Checks that `event` is what happened to `round`, and returns its schema's digest and its mean.
+    /// Checks that `event` is what happened to `round`, and returns its sum.
     fn verify_round(
         &self,
         round: RoundNumber,
         event: &Event,
-    ) -> Result<Option<(Digest, WeightedMean)>, LineageError> {
+    ) -> Result<Option<VerifiedSum>, LineageError> {
         let mut schema = &self.current.schema;
         let reject = |reason: &str| LineageError::SkippedSum {
             round,
@@ -332,8 +376,16 @@ impl Replay {
                 }
                 _ => return Err(LineageError::Simulated),
             };
-        let mean = schema.decode_for_model(&values, Some(member_count), model_digest)?;
-        Ok(Some((schema.digest(), mean)))
+        let mean = match self.is_version_2_step() {
+            true => schema.decode_with_scaled_clips(&values, member_count, model_digest),
+            false => schema.decode_for_model(&values, Some(member_count), model_digest),
+        }?;
+        Ok(Some(VerifiedSum {
+            schema_digest: schema.digest(),
+            model_digest,
+            member_count,
+            mean,
+        }))
     }
 
     /// The archive lacks the previous outcome only before its first round, and after a skipped one.
@@ -360,18 +412,23 @@ impl Replay {
 fn update_files(
     state: &State,
     current: &mut ModelFiles,
-    reshape: Option<&mut PendingReshape>,
+    reshapes: &mut [PendingReshape],
 ) -> Result<(), LineageError> {
     current.replace_model(
         state.weights.build_model(&state.settings)?,
         state.publication,
         state.clip_norm,
     )?;
-    reshape.map_or(Ok(()), |PendingReshape { files, template }| {
-        files.replace_model(
-            reshape_model(&current.model, template)?,
-            state.publication,
-            state.clip_norm,
-        )
+    update_reshaped_files(state, &current.model, reshapes)
+}
+
+fn update_reshaped_files(
+    state: &State,
+    model: &ModelFile,
+    reshapes: &mut [PendingReshape],
+) -> Result<(), LineageError> {
+    reshapes.iter_mut().try_for_each(|reshape| {
+        let model = reshape_model(model, &reshape.restored_template)?;
+        (reshape.files).replace_model(model, state.publication, state.clip_norm)
     })
 }

@@ -3,6 +3,9 @@
 //! A *template* is a model file for the new schema. The reshaped model has the template's tensors, and each
 //! element whose tensor name and index also exist in the previous model keeps that model's value.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Digest, ModelDigest};
 use onesum_tensors::{DataType, ModelFile, RawTensor, Schema};
@@ -26,7 +29,39 @@ pub(crate) struct ReshapeDigests {
 pub(crate) struct PendingReshape {
     /// The latest model, reshaped.
     pub(crate) files: ModelFiles,
-    pub(crate) template: ModelFile,
+    pub(crate) digests: ReshapeDigests,
+    template: ModelFile,
+    /// The template with the retained elements.
+    pub(crate) restored_template: ModelFile,
+}
+
+/// What the steps so far determine about other schemas than the model's.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReshapeState {
+    /// In the order of their steps, with one for each schema.
+    pub(crate) pending: Vec<ReshapeDigests>,
+    /// The tensors from which a recovery's return to an earlier schema has removed elements, the latest last.
+    pub(crate) retained: Vec<Weights>,
+    /// Whether no sum has followed the latest gap.
+    pub(crate) is_after_gap: bool,
+}
+
+impl ReshapeState {
+    /// Retains the elements of `previous` that `next` lacks if `is_recovery`, or if their tensor is already retained.
+    pub(crate) fn retain_elements(
+        &mut self,
+        mut previous: Weights,
+        next: &Weights,
+        is_recovery: bool,
+    ) {
+        let names = BTreeSet::from_iter(self.retained.iter().flat_map(Weights::list_names));
+        previous.retain_tensors(|name| is_recovery || names.contains(name));
+        self.retained.push(previous);
+        self.retained.retain_mut(|weights| {
+            weights.remove_superseded_tensors(next);
+            weights.list_names().next().is_some()
+        });
+    }
 }
 
 impl PendingReshape {
@@ -35,6 +70,7 @@ impl PendingReshape {
         archive: &Archive,
         digests: ReshapeDigests,
         previous: &ModelFile,
+        retained: &[Weights],
     ) -> Result<Self, LineageError> {
         let schema = archive.read_later_schema(digests.schema_digest)?;
         let name = build_template_name(digests.template_digest);
@@ -43,12 +79,29 @@ impl PendingReshape {
             return Err(archive.reject_digest(&name).into());
         }
         schema.check_decoding()?;
-        let model = reshape_model(previous, &template)?;
-        Weights::from_model(&schema, &model)?;
-        Ok(Self {
-            files: ModelFiles::new(schema, model),
+        let reshape = Self {
+            files: ModelFiles::new(schema, template.clone()),
+            digests,
+            restored_template: template.clone(),
             template,
-        })
+        };
+        reshape.rebase(previous, retained)
+    }
+
+    /// Takes the values of `previous`, and of `retained` at the indexes that `previous` lacks.
+    pub(crate) fn rebase(
+        mut self,
+        previous: &ModelFile,
+        retained: &[Weights],
+    ) -> Result<Self, LineageError> {
+        self.restored_template = self.template.clone();
+        for weights in retained {
+            self.restored_template =
+                restore_elements(&weights.build_model("")?, &self.restored_template)?;
+        }
+        self.files.model = reshape_model(previous, &self.restored_template)?;
+        Weights::from_model(&self.files.schema, &self.files.model)?;
+        Ok(self)
     }
 }
 
@@ -73,13 +126,24 @@ impl ReshapeDigests {
     }
 }
 
-/// Returns the template that keeps every tensor of `model`, and starts each new element of `schema` at zero.
-pub(crate) fn build_zero_template(
-    model: &ModelFile,
+/// Returns the template that keeps every tensor of `models`, and starts each new element of `schema` at zero. The first
+/// model is the current one, and any of the others may become that before this reshape completes.
+pub(crate) fn build_zero_template<'a>(
+    models: impl Iterator<Item = &'a ModelFile>,
     schema: &Schema,
 ) -> Result<ModelFile, LineageError> {
-    let mut layouts = Vec::new();
-    let mut previous = model.parse_tensors()?;
+    let mut largest = BTreeMap::<String, RawTensor<'_>>::new();
+    for model in models {
+        for tensor in model.parse_tensors()? {
+            if largest.get(&tensor.name).is_none_or(|other| {
+                are_compatible(other, &tensor)
+                    && iter::zip(&other.shape, &tensor.shape).all(|(old, new)| old <= new)
+            }) {
+                largest.insert(tensor.name.clone(), tensor);
+            }
+        }
+    }
+    let (mut layouts, mut previous) = (Vec::new(), Vec::from_iter(largest.into_values()));
     for spec in &schema.parameters().tensors {
         let index = previous.iter().position(|tensor| tensor.name == spec.name);
         let dtype = match index.map(|index| previous.swap_remove(index)) {
@@ -110,7 +174,9 @@ pub(crate) fn count_extra_elements(
 ) -> Result<u64, LineageError> {
     let others = other.parse_tensors()?;
     let count_extra = |tensor: &RawTensor<'_>| {
-        let shared_count = find_tensor(&others, &tensor.name).map_or(0, |other| {
+        let other =
+            find_tensor(&others, &tensor.name).filter(|other| are_compatible(tensor, other));
+        let shared_count = other.map_or(0, |other| {
             (tensor.shape.iter().zip(&other.shape))
                 .map(|(length, other_length)| length.min(other_length))
                 .product()
@@ -150,7 +216,7 @@ pub(crate) fn reshape_model(
     for target in &targets {
         let mut elements = target.elements.to_vec();
         if let Some(source) = find_tensor(&sources, &target.name) {
-            if source.dtype != target.dtype || source.shape.len() != target.shape.len() {
+            if !are_compatible(source, target) {
                 return Err(LineageError::IncompatibleTensor {
                     name: target.name.clone(),
                     previous: format!("{} {:?}", source.dtype, source.shape),
@@ -170,6 +236,19 @@ pub(crate) fn reshape_model(
         tensors,
         previous.settings().unwrap_or_default(),
     )?)
+}
+
+/// Like [`reshape_model`], without the tensors of `retained` that `template` has with another type.
+fn restore_elements(retained: &ModelFile, template: &ModelFile) -> Result<ModelFile, LineageError> {
+    let (mut sources, targets) = (retained.parse_tensors()?, template.parse_tensors()?);
+    sources.retain(|source| {
+        find_tensor(&targets, &source.name).is_some_and(|target| are_compatible(source, target))
+    });
+    reshape_model(&ModelFile::from_tensors(sources, "")?, template)
+}
+
+fn are_compatible(source: &RawTensor<'_>, target: &RawTensor<'_>) -> bool {
+    source.dtype == target.dtype && source.shape.len() == target.shape.len()
 }
 
 /// `tensors` are in ascending order of name.

@@ -73,7 +73,7 @@ impl Training {
         // `trust` may lack a spec of the recorded rounds.
         let trust = trust.map(|trust| archive.read_task(trust)).transpose()?;
         let checkpoint = archive.read_bytes(CHECKPOINT_FILE).unwrap_or_default();
-        let mut replay = Replay::new(archive, initial_schema, trust.as_ref())?;
+        let mut replay = Replay::new(archive, &manifest, initial_schema, trust.as_ref())?;
         replay.restore_checkpoint(&checkpoint, &manifest.steps);
         for step in &manifest.steps[replay.state.step_count..] {
             replay.repeat_step(step)?;
@@ -153,11 +153,12 @@ impl Training {
         Ok(())
     }
 
-    /// Prepares the lineage for rounds with `schema`, in place of any reshape that has had no sum. The first
+    /// Prepares the lineage for rounds with `schema`, which the latest model must not have. The first
     /// sum with that schema completes the reshape. Returns the model to publish for those rounds.
     ///
     /// The reshaped model has the tensors of `template`. An element whose tensor name and index already exist
-    /// keeps its value and its moments. Without a `template`, every tensor stays and new elements are zero.
+    /// keeps its value and its moments, and so does one that a recovery has removed. Without a `template`,
+    /// every tensor stays and new elements are zero.
     pub fn record_reshape(
         &mut self,
         schema: &Schema,
@@ -165,7 +166,9 @@ impl Training {
     ) -> Result<ModelFile, LineageError> {
         let template = match template {
             Some(template) => ModelFile::from_tensors(template.parse_tensors()?, "")?,
-            None => build_zero_template(self.model(), schema)?,
+            None => {
+                build_zero_template(self.replay.list_files().map(|files| &files.model), schema)?
+            }
         };
         let (digests, files) = ReshapeDigests::encode_files(schema, &template);
         let files = files

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::archive::{Archive, Event, TRUST_FILE};
 use crate::publication::ModelFiles;
 use crate::replay::Replay;
-use crate::reshape::count_extra_elements;
+use crate::reshape::{ReshapeDigests, count_extra_elements};
 use crate::{LineageError, Optimizer};
 
 /// What [`verify_model`] accepts.
@@ -63,8 +63,8 @@ pub struct OptimizerUse {
 /// A change of the model's tensors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ReshapeReport {
-    /// The first round whose sum has the schema. It is `None` if the model precedes that sum, so that nothing
-    /// shows that the task has had the schema.
+    /// The first round whose sum has the schema, or that was trained on the reshaped model. It is `None` if the
+    /// model precedes that sum, so that nothing shows that the task has had the schema.
     pub first_round: Option<RoundNumber>,
     /// The new schema.
     pub schema_digest: Digest,
@@ -98,7 +98,7 @@ pub fn verify_model(
     {
         return Err(LineageError::OtherTask(directory.into()));
     }
-    let mut replay = Replay::new(archive, schema, Some(&trust))?;
+    let mut replay = Replay::new(archive, &manifest, schema, Some(&trust))?;
     let mut report = ModelReport {
         task_id: trust.task.id().0,
         task_name,
@@ -114,8 +114,16 @@ pub fn verify_model(
     let mut steps = manifest.steps.iter();
     // The nearest model so far, and the latest one whose tensors differ in more than their values.
     let (mut nearest, mut mismatch) = (None::<Difference>, None);
+    let mut reshaped_models = ReshapedModels::default();
     loop {
         let previous = replay.current.clone();
+        let pending = Vec::from_iter(
+            replay
+                .pending_reshapes
+                .iter()
+                .map(|reshape| reshape.digests),
+        );
+        reshaped_models.add_models(&replay)?;
         for candidate in replay.list_files() {
             match compare_tensors(tensors, candidate, replay.state.sum_count) {
                 Ok(None) => {
@@ -140,12 +148,74 @@ pub fn verify_model(
         replay.repeat_step(step)?;
         if let Event::Sum { round } = step.event {
             report.add_reshape(Some(round), &previous, &replay.current)?;
+            let schema_digest = replay.current.schema.digest();
+            (reshaped_models.reported).extend(
+                pending
+                    .iter()
+                    .find(|digests| digests.schema_digest == schema_digest),
+            );
+            let outcome = (replay.archive)
+                .read_outcome(&replay.trust.as_ref().unwrap_or(&trust).task, round)?;
+            (report.reshapes)
+                .extend(reshaped_models.take_report(round, outcome.outcome().model_digest));
         }
         report.add_event(
             &step.event,
             replay.state.optimizer,
             options.accepts_skipped_rounds,
         )?;
+    }
+}
+
+/// Finds the reshapes whose model a round was trained on, although no sum has completed them.
+#[derive(Default)]
+struct ReshapedModels {
+    /// The pending reshape that first gave each published model, or `None` if the model needs no reshape.
+    origins: BTreeMap<[u8; 32], Option<(ReshapeDigests, ReshapeReport)>>,
+    reported: Vec<ReshapeDigests>,
+}
+
+impl ReshapedModels {
+    fn add_models(&mut self, replay: &Replay) -> Result<(), LineageError> {
+        self.origins
+            .insert(replay.current.published_model.digest().0, None);
+        for reshape in &replay.pending_reshapes {
+            let report = ReshapeReport::compare_files(None, &replay.current, &reshape.files)?;
+            (self.origins.entry(reshape.files.published_model.digest().0))
+                .or_insert(Some((reshape.digests, report)));
+        }
+        Ok(())
+    }
+
+    /// Returns the reshape that gave `round` its model, unless it has been reported.
+    fn take_report(
+        &mut self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+    ) -> Option<ReshapeReport> {
+        let (digests, report) = self.origins.get(&model_digest.0)?.clone()?;
+        (!self.reported.contains(&digests)).then(|| {
+            self.reported.push(digests);
+            ReshapeReport {
+                first_round: Some(round),
+                ..report
+            }
+        })
+    }
+}
+
+impl ReshapeReport {
+    fn compare_files(
+        first_round: Option<RoundNumber>,
+        previous: &ModelFiles,
+        next: &ModelFiles,
+    ) -> Result<Self, LineageError> {
+        Ok(Self {
+            first_round,
+            schema_digest: next.schema.digest(),
+            added_count: count_extra_elements(&next.model, &previous.model)?,
+            removed_count: count_extra_elements(&previous.model, &next.model)?,
+        })
     }
 }
 
@@ -158,12 +228,8 @@ impl ModelReport {
         next: &ModelFiles,
     ) -> Result<(), LineageError> {
         if previous.schema.digest() != next.schema.digest() {
-            self.reshapes.push(ReshapeReport {
-                first_round,
-                schema_digest: next.schema.digest(),
-                added_count: count_extra_elements(&next.model, &previous.model)?,
-                removed_count: count_extra_elements(&previous.model, &next.model)?,
-            });
+            self.reshapes
+                .push(ReshapeReport::compare_files(first_round, previous, next)?);
         }
         Ok(())
     }

@@ -1,15 +1,18 @@
 //! A model's tensors. The trained ones have 64 bits, so that steps below a 16-bit model's precision accumulate.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_tensors::{DataType, ModelFile, RawTensor, Schema, Tensor, Values, WeightedMean};
 
 use crate::optimizer::Moments;
 use crate::reshape::copy_shared_elements;
+use crate::rounding_error::{RoundedChange, remove_rounding_error};
 use crate::{LineageError, Optimizer};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Weights {
-    /// The schema's tensors, in its order.
+    /// The schema's tensors, in any order.
     trained: Vec<(Header, Elements, Moments)>,
     /// The model's other tensors.
     frozen: Vec<(Header, Vec<u8>)>,
@@ -64,33 +67,84 @@ impl Weights {
         })
     }
 
-    /// Returns the weights of `reshaped`, which is this model under `schema`. A tensor that both schemas have
-    /// keeps its precision and its moments.
-    pub(crate) fn reshape_tensors(
-        &self,
+    /// Returns the weights of `reshaped`, which is a model under `schema`. Each element that `sources` have trained
+    /// takes its precision and its moments from the last of them.
+    pub(crate) fn from_reshaped_model<'a>(
         schema: &Schema,
         reshaped: &ModelFile,
+        sources: impl Iterator<Item = &'a Self> + Clone,
     ) -> Result<Self, LineageError> {
         let mut weights = Self::from_model(schema, reshaped)?;
         for (header, elements, moments) in &mut weights.trained {
-            let previous =
-                (self.trained.iter()).find(|(previous, ..)| previous.name == header.name);
-            if let (
-                Some((previous, Elements::Floats(source), previous_moments)),
-                Elements::Floats(target),
-            ) = (previous, elements)
+            for (previous, source, previous_moments) in
+                sources.clone().flat_map(|source| &source.trained)
             {
-                copy_shared_elements((source, &previous.shape), (target, &header.shape));
-                *moments = previous_moments.reshape_tensor(&previous.shape, &header.shape);
+                if let (Elements::Floats(source), Elements::Floats(target)) =
+                    (source, &mut *elements)
+                    && previous.is_compatible(header)
+                {
+                    copy_shared_elements((source, &previous.shape), (target, &header.shape));
+                    moments.copy_shared_moments(&header.shape, previous_moments, &previous.shape);
+                }
             }
         }
         Ok(weights)
     }
 
-    /// Integers, such as counters, take their mean change without `optimizer`.
-    pub(crate) fn apply_mean(&mut self, optimizer: &Optimizer, mean: &WeightedMean) {
-        for ((_, elements, moments), tensor) in self.trained.iter_mut().zip(&mean.tensors) {
-            match (elements, Elements::from_values(&tensor.values)) {
+    pub(crate) fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.list_headers().map(|header| &header.name[..])
+    }
+
+    /// Keeps only the tensors whose name satisfies `predicate`.
+    pub(crate) fn retain_tensors(&mut self, predicate: impl Fn(&str) -> bool) {
+        self.trained.retain(|(header, ..)| predicate(&header.name));
+        self.frozen.retain(|(header, _)| predicate(&header.name));
+    }
+
+    /// Removes each tensor of which `other` has every element, with any moments, or which it has with another type.
+    pub(crate) fn remove_superseded_tensors(&mut self, other: &Self) {
+        (self.trained).retain(|(header, ..)| {
+            !other
+                .trained
+                .iter()
+                .any(|(next, ..)| next.supersedes(header))
+        });
+        (self.frozen)
+            .retain(|(header, _)| !other.list_headers().any(|next| next.supersedes(header)));
+    }
+
+    fn list_headers(&self) -> impl Iterator<Item = &Header> {
+        let trained = self.trained.iter().map(|(header, ..)| header);
+        trained.chain(self.frozen.iter().map(|(header, _)| header))
+    }
+
+    /// Integers, such as counters, take their mean change without `optimizer`. The rounding error is removed from
+    /// each tensor for whose name `estimate_deviation` returns a value.
+    pub(crate) fn apply_mean(
+        &mut self,
+        optimizer: &Optimizer,
+        mean: &WeightedMean,
+        estimate_deviation: impl Fn(&str) -> Option<f64>,
+    ) {
+        let mut changes = BTreeMap::from_iter(
+            (mean.tensors.iter())
+                .map(|tensor| (&tensor.name, Elements::from_values(&tensor.values))),
+        );
+        let rounded_changes = changes
+            .iter_mut()
+            .filter_map(|(name, change)| match change {
+                Elements::Floats(values) => {
+                    estimate_deviation(name).map(|deviation| RoundedChange { values, deviation })
+                }
+                Elements::Integers(_) => None,
+            });
+        remove_rounding_error(rounded_changes.collect());
+        for (header, elements, moments) in &mut self.trained {
+            let change = changes.remove(&header.name);
+            match (
+                elements,
+                change.expect("the mean has the schema of the weights"),
+            ) {
                 (Elements::Floats(weights), Elements::Floats(change)) => {
                     optimizer.apply_change(weights, moments, &change);
                 }
@@ -125,6 +179,20 @@ impl Weights {
         });
         let tensors = trained.iter().map(RawTensor::from).chain(frozen);
         Ok(ModelFile::from_tensors(tensors, settings)?)
+    }
+}
+
+impl Header {
+    /// Whether a reshape can copy elements between the two tensors.
+    fn is_compatible(&self, other: &Self) -> bool {
+        (&self.name, &self.dtype, self.shape.len())
+            == (&other.name, &other.dtype, other.shape.len())
+    }
+
+    fn supersedes(&self, other: &Self) -> bool {
+        let has_every_index =
+            (self.shape.iter().zip(&other.shape)).all(|(length, other)| length >= other);
+        self.name == other.name && (has_every_index || !self.is_compatible(other))
     }
 }
 

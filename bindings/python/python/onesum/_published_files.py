@@ -13,7 +13,10 @@ _LOGGER = logging.getLogger(__name__)
 
 
 class PublishedFiles:
-    """Keeps each file in `directory` as `ROUND-DIGEST`, until its round has closed."""
+    """Keeps each file in `directory` as `ROUND-DIGEST`, until the lineage has recorded its round.
+
+    `onesum privacy` counts the rounds of these files.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -31,13 +34,13 @@ class PublishedFiles:
         os.replace(file.name, path)
 
     def restore_files(
-        self, client: Client, open_round_number: int, model_digests: Mapping[int, str]
+        self, client: Client, next_round_number: int, model_digests: Mapping[int, str]
     ) -> None:
-        """Publishes each file of `model_digests` that the stores lack, and deletes those of closed rounds."""
+        """Publishes each file of `model_digests` that the stores lack, and deletes those of recorded rounds."""
         for path in self._directory.glob("[0-9]*-*"):
             prefix, _, digest = path.name.partition("-")
             number = int(prefix)
-            if number < open_round_number:
+            if number < next_round_number:
                 path.unlink()
             elif model_digests.get(number) == digest and not client.is_model_stored(number, digest):
                 _LOGGER.warning("onesum.Trainer publishes the lost model of round %d again", number)

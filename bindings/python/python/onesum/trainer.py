@@ -5,7 +5,9 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from numpy.typing import ArrayLike
 
@@ -16,15 +18,18 @@ from onesum._native import (
     Lineage,
     ModelFile,
     Optimizer,
+    Schedule,
     Schema,
     TrainingStep,
     draw_outage_pause,
 )
 from onesum._published_files import PublishedFiles
 from onesum.errors import (
+    LineageError,
     ModelConflictError,
     RoundClosedError,
     SchemaMismatchError,
+    TaskRetiredError,
     UnavailableError,
     WaitTimeoutError,
 )
@@ -38,7 +43,23 @@ _MAX_LEAD_ROUND_COUNT = 8
 # A restore can drop an assignment, so the trainer reads the schedule again at this interval.
 _SCHEDULE_INTERVAL_SECONDS = 30.0
 
+# An outcome that exists needs no wait, but its download may first retry a failed cache for `retry_timeout`.
+_FINAL_OUTCOME_TIMEOUT_SECONDS = 900.0
+
+# A new lineage waits this long for another trainer to give a model to a round before its first.
+_IDLE_TIMEOUT_SECONDS = 25.0
+
 _Model = Mapping[str, ArrayLike] | ModelFile
+_Result = TypeVar("_Result")
+
+
+def _retry_during_outage(operation: Callable[[], _Result]) -> _Result:
+    while True:
+        try:
+            return operation()
+        except UnavailableError as error:
+            _LOGGER.warning("onesum.Trainer will retry: %s", error)
+            time.sleep(draw_outage_pause())
 
 
 class Trainer:
@@ -85,7 +106,7 @@ class Trainer:
         if isinstance(client, Simulation):
             client._check_schema(schema.digest)
         else:
-            client._check_schema(schema)
+            _retry_during_outage(partial(client._check_schema, schema))
             trust = client.trust
         self._client, self._lead_round_count = client, lead_round_count
         self._schema_digest, self._initialize_model = schema.digest, initialize_model
@@ -94,6 +115,8 @@ class Trainer:
             "duration_seconds": duration_seconds,
             "max_duration_seconds": max_duration_seconds,
         }
+        # The open round, and since when it has had no model.
+        self._idle_round: tuple[int, float] | None = None
         self._curves = None if tensorboard_directory is None else CurveWriter(tensorboard_directory)
         self._published_files = PublishedFiles(Path(state_directory).absolute() / "published")
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
@@ -115,28 +138,36 @@ class Trainer:
         return self._lineage.sum_count
 
     def run(self, sum_count: int) -> ModelFile:
-        """Trains until the model has `sum_count` sums, and returns it."""
+        """Trains until the model has `sum_count` sums, and returns it.
+
+        It raises `TaskRetiredError` if the task ends first.
+        """
         for step in self.iterate_steps(sum_count):
             _LOGGER.info("%r", step)
+        if self.sum_count < sum_count:
+            # This raises the service's TaskRetiredError.
+            self._client.fetch_schedule()
         return self.model
 
     def iterate_steps(self, sum_count: int | None = None) -> Iterator[TrainingStep]:
         """Yields each round once it is recorded, until the model has `sum_count` sums.
 
-        It waits through an outage of any length, and logs each failure.
+        It waits through an outage of any length, and logs each failure. It also ends after the
+        last round of a retired task.
         """
         while sum_count is None or self.sum_count < sum_count:
             round_count = self._lead_round_count
             if sum_count is not None:
                 round_count = min(round_count, sum_count - self.sum_count)
             try:
-                step = self._record_round(round_count)
+                step = _retry_during_outage(partial(self._record_round, round_count))
             except WaitTimeoutError:
                 continue
-            except UnavailableError as error:
-                _LOGGER.warning("onesum.Trainer will retry: %s", error)
-                time.sleep(draw_outage_pause())
-                continue
+            if step is None:
+                _LOGGER.warning(
+                    "onesum.Trainer ends after %d sums: its task is retired", self.sum_count
+                )
+                return
             if step.skip_reason is not None:
                 message = "onesum.Trainer skips round %d: %s"
                 _LOGGER.warning(message, step.round_number, step.skip_reason)
@@ -169,37 +200,98 @@ class Trainer:
             return model
         if schema is None:
             raise SchemaMismatchError(f"the service has no schema for round {round_number}")
+        _LOGGER.info("onesum.Trainer reshapes its model for round %d", round_number)
+        return self._reshape_model(schema)
+
+    def _reshape_model(self, schema: Schema) -> ModelFile:
         template = self._initialize_model(schema) if self._initialize_model else None
         if isinstance(template, Mapping):
             template = ModelFile(template)
-        _LOGGER.info("onesum.Trainer reshapes its model for round %d", round_number)
         return self._lineage.record_reshape(schema, template)
 
-    def _record_round(self, round_count: int) -> TrainingStep:
-        """Gives the model to each of the next `round_count` rounds that has none, and awaits the first."""
+    def _check_earlier_rounds(self, client: Client, schedule: Schedule, first_number: int) -> None:
+        """Raises if a round of another schema precedes the lineage's first, and nobody gives it a model."""
+        number = schedule.open_round_number
+        if (
+            self.sum_count > 0
+            or number >= first_number
+            or number in schedule.model_digests
+            or client._get_schema_digest(number) == self._schema_digest
+        ):
+            return
+        if self._idle_round is None or self._idle_round[0] != number:
+            self._idle_round = (number, time.monotonic())
+        if time.monotonic() - self._idle_round[1] > _IDLE_TIMEOUT_SECONDS:
+            raise LineageError(
+                f"round {first_number} is the first with this trainer's schema, but round {number} "
+                f"has no model and so never ends; run `onesum close` for rounds {number} to "
+                f"{first_number - 1}, and start the trainer again"
+            )
+
+    def _publish_models(self, schedule: Schedule | SimulatedSchedule, numbers: range) -> None:
+        """Gives the model to each coming round of `numbers` that has none."""
+        client, end_number = self._client, numbers.stop
+        if not isinstance(client, Simulation):
+            self._published_files.restore_files(client, numbers.start, schedule.model_digests)
+        if not isinstance(schedule, SimulatedSchedule):
+            end_number = min(end_number, schedule.pending_round_number + _MAX_LEAD_ROUND_COUNT)
+        for number in range(max(numbers.start, schedule.open_round_number), end_number):
+            if number not in schedule.model_digests:
+                model = self._prepare_model(number)
+                if not isinstance(client, Simulation):
+                    self._published_files.save_file(number, model)
+                # The schedule may be out of date. The round's outcome names its model.
+                with suppress(ModelConflictError, RoundClosedError):
+                    client.publish_model(number, model, **self._round_plan)
+
+    def _record_round(self, round_count: int) -> TrainingStep | None:
+        """Publishes models for the next `round_count` rounds, and awaits the first.
+
+        Returns `None` once the last round of a retired task is recorded.
+        """
         client, number = self._client, self._lineage.next_round_number
         if isinstance(client, Simulation):
             client._skip_to_round(number or 1)
-        schedule = client.fetch_schedule()
-        if number is None:
-            number = max(schedule.open_round_number, max(schedule.model_digests, default=0) + 1)
-            number = self._select_first_round(number)
-            self._lineage.record_start(number)
-        if not isinstance(client, Simulation):
-            self._published_files.restore_files(
-                client, schedule.open_round_number, schedule.model_digests
-            )
-        end_number = number + round_count
-        if not isinstance(schedule, SimulatedSchedule):
-            end_number = min(end_number, schedule.pending_round_number + _MAX_LEAD_ROUND_COUNT)
-        for coming_number in range(max(number, schedule.open_round_number), end_number):
-            if coming_number not in schedule.model_digests:
-                model = self._prepare_model(coming_number)
-                if not isinstance(client, Simulation):
-                    self._published_files.save_file(coming_number, model)
-                # The schedule may be out of date. The round's outcome names its model.
-                with suppress(ModelConflictError, RoundClosedError):
-                    client.publish_model(coming_number, model, **self._round_plan)
-        if isinstance(client, Simulation):
+            simulated_schedule = client.fetch_schedule()
+            number = number or self._start_lineage(simulated_schedule)
+            self._publish_models(simulated_schedule, range(number, number + round_count))
             return self._lineage.record_simulated_round(number, *client._finish_round())
-        return self._lineage.record_round(client, number, _SCHEDULE_INTERVAL_SECONDS)
+        is_final = False
+        try:
+            schedule = client.fetch_schedule()
+            number = number or self._start_lineage(schedule)
+            is_final = number < schedule.pending_round_number
+            self._check_earlier_rounds(client, schedule, number)
+            self._publish_models(schedule, range(number, number + round_count))
+        except TaskRetiredError:
+            last_number = _fetch_last_round_number(client)
+            if number is None or last_number is None:
+                raise
+            if number > last_number:
+                return None
+        except UnavailableError:
+            raise
+        except Exception as error:
+            # The error recurs once every final round is recorded.
+            if number is None or not is_final:
+                raise
+            _LOGGER.warning(
+                "onesum.Trainer cannot publish, and records round %d: %r", number, error
+            )
+        timeout = _FINAL_OUTCOME_TIMEOUT_SECONDS if is_final else _SCHEDULE_INTERVAL_SECONDS
+        return self._lineage.record_round(client, number, timeout, self._reshape_model)
+
+    def _start_lineage(self, schedule: Schedule | SimulatedSchedule) -> int:
+        """Records and returns the first round."""
+        free_number = max(schedule.open_round_number, max(schedule.model_digests, default=0) + 1)
+        number = self._select_first_round(free_number)
+        self._lineage.record_start(number)
+        return number
+
+
+def _fetch_last_round_number(client: Client) -> int | None:
+    """Returns the last round of the client's task, if that is retired."""
+    task_id = client.trust.task_id
+    return next(
+        (task.last_round_number for task in client.list_tasks() if task.id == task_id), None
+    )

@@ -1,6 +1,9 @@
 //! Records lineages of rounds that a fixture certifies, and replays them as they are and after alterations.
 
+mod privacy;
 mod reshapes;
+mod rounding_error;
+mod version_2;
 
 use std::fs;
 
@@ -36,6 +39,7 @@ struct Run {
     directory: TempDir,
     training: Training,
     last_outcome: Option<Outcome>,
+    last_member_list: Vec<u8>,
 }
 
 fn build_schema() -> Schema {
@@ -105,6 +109,7 @@ impl Run {
             directory,
             training,
             last_outcome: None,
+            last_member_list: Vec::new(),
         }
     }
 
@@ -170,7 +175,7 @@ impl Run {
         }
         let (outcome, sum) =
             (self.fixture).publish_sum(&round, self.get_previous_digest(), &members, &[submission]);
-        self.last_outcome = Some(outcome);
+        (self.last_outcome, self.last_member_list) = (Some(outcome), members.to_bytes());
         (outcome, sum)
     }
 
@@ -199,6 +204,17 @@ impl Run {
         );
         self.last_outcome = Some(outcome);
         self.record_outcome(outcome, None).unwrap();
+    }
+
+    fn record_recovery(&mut self) {
+        self.fixture = self.fixture.recover(self.last_outcome.as_ref(), 1);
+        let gap = Gap::find(
+            &self.fixture.trust.task,
+            self.training.next_round().unwrap(),
+        );
+        self.training
+            .record_gap(&self.fixture.trust, gap.unwrap())
+            .unwrap();
     }
 
     fn verify_with(

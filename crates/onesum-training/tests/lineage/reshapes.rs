@@ -315,3 +315,150 @@ fn an_altered_or_omitted_reshape_is_named() {
         "{error}"
     );
 }
+
+/// What a kill leaves of the writes of the latest step.
+#[derive(Clone, Copy, Debug)]
+enum Restart {
+    Never,
+    WithCheckpoint,
+    WithPreviousCheckpoint,
+    WithoutCheckpoint,
+}
+
+impl Run {
+    fn record_and_restart(&mut self, restart: Restart, record: impl FnOnce(&mut Self)) {
+        let path = self.directory.path().join("checkpoint.bin");
+        let previous = fs::read(&path).unwrap_or_default();
+        record(self);
+        match restart {
+            Restart::Never => return,
+            Restart::WithCheckpoint => {}
+            Restart::WithPreviousCheckpoint => fs::write(&path, previous).unwrap(),
+            Restart::WithoutCheckpoint => fs::remove_file(&path).unwrap(),
+        }
+        self.training = self.reopen().unwrap();
+    }
+
+    fn record_template(&mut self, shapes: &[(&str, &[usize])]) {
+        let template = build_model(shapes, NEW_VALUE, &[0, 0]);
+        (self
+            .training
+            .record_reshape(&build_float_schema(shapes), Some(&template)))
+        .unwrap();
+    }
+
+    /// Gives the task `shapes` from the next round on, and trains that round.
+    fn train_reshaped(&mut self, shapes: &[(&str, &[usize])]) {
+        self.reshape_task(self.training.next_round().unwrap().0, shapes);
+        self.train_shapes(shapes);
+    }
+}
+
+#[test]
+fn each_sum_reaches_its_own_elements_through_two_pending_reshapes_and_a_recovery() {
+    const MEDIUM: [(&str, &[usize]); 2] = [("head", &[2, 3]), ("words", &[4, 2])];
+    /// It has the digest of `SMALL`.
+    const SHUFFLED: [(&str, &[usize]); 2] = [SMALL[1], SMALL[0]];
+    const RECOVERED: u64 = 1_000_000_001;
+    let steps: [fn(&mut Run); 13] = [
+        |run| run.record_template(&MEDIUM),
+        |run| run.record_template(&LARGE),
+        |run| run.train_reshaped(&MEDIUM),
+        |run| run.train_reshaped(&LARGE),
+        Run::record_recovery,
+        |run| run.record_template(&SHUFFLED),
+        |run| run.train_reshaped(&SMALL),
+        |run| run.train_shapes(&SMALL),
+        |run| run.record_template(&MEDIUM),
+        |run| run.record_template(&LARGE),
+        |run| run.train_reshaped(&MEDIUM),
+        |run| run.train_reshaped(&LARGE),
+        |run| run.train_shapes(&LARGE),
+    ];
+    let sums: [(u64, &[(&str, &[usize])]); 8] = [
+        (1, &SMALL),
+        (2, &MEDIUM),
+        (3, &LARGE),
+        (RECOVERED, &SMALL),
+        (RECOVERED + 1, &SMALL),
+        (RECOVERED + 2, &MEDIUM),
+        (RECOVERED + 3, &LARGE),
+        (RECOVERED + 4, &LARGE),
+    ];
+    for restart in [
+        Restart::Never,
+        Restart::WithCheckpoint,
+        Restart::WithPreviousCheckpoint,
+        Restart::WithoutCheckpoint,
+    ] {
+        let model = build_model(&SMALL, NEW_VALUE, &[10, 20]);
+        let mut run = Run::with_model(MOMENTUM, build_float_schema(&SMALL), &model);
+        run.train_shapes(&SMALL);
+        steps
+            .iter()
+            .for_each(|step| run.record_and_restart(restart, step));
+        for (name, shape) in LARGE {
+            let width = shape[shape.len() - 1];
+            for (index, actual) in read_floats(run.training.model(), name)
+                .into_iter()
+                .enumerate()
+            {
+                let (row, column) = (index / width, index % width);
+                let has_element = |&(other, shape): &(&str, &[usize])| {
+                    other == name && row < shape[0] && column < shape[shape.len() - 1]
+                };
+                let (mut expected, mut moment) = (NEW_VALUE, 0.0);
+                for (round, _) in sums
+                    .iter()
+                    .filter(|(_, shapes)| shapes.iter().any(has_element))
+                {
+                    moment = 0.9 * moment + compute_element_change(*round, row, column);
+                    expected += 0.5 * moment;
+                }
+                assert!(
+                    (actual - expected).abs() < 1e-4,
+                    "{restart:?}: {name}[{index}] is {actual}; expected {expected}"
+                );
+            }
+        }
+        assert_eq!(run.verify().unwrap().sum_count, 8);
+    }
+}
+
+#[test]
+fn an_element_that_a_reshape_removes_without_a_recovery_starts_anew() {
+    let mut run = Run::before_reshape();
+    run.record_recovery();
+    for shapes in [&LARGE[..], &SMALL] {
+        run.record_template(shapes);
+        run.train_reshaped(shapes);
+    }
+    run.record_template(&LARGE);
+    assert_eq!(
+        read_floats(&run.find_model(&LARGE).unwrap(), "bias"),
+        [NEW_VALUE; 2]
+    );
+}
+
+#[test]
+fn no_template_enters_a_model_or_a_round_unreported() {
+    let mut run = Run::before_reshape();
+    let template = build_model(&SMALL, 0.0, &[0, 0, 30]);
+    let error = run
+        .training
+        .record_reshape(&run.schema, Some(&template))
+        .unwrap_err();
+    assert!(error.to_string().contains("already has"), "{error}");
+
+    // The task never gets this schema.
+    run.record_growth();
+    run.record_shapes(&SMALL, &run.find_model(&LARGE).unwrap())
+        .unwrap();
+    let reshapes = run.verify().unwrap().reshapes;
+    let reported = Vec::from_iter(
+        reshapes
+            .iter()
+            .map(|reshape| (reshape.first_round, reshape.added_count)),
+    );
+    assert_eq!(reported, [(Some(RoundNumber(2)), 11)]);
+}

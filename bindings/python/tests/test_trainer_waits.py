@@ -1,0 +1,113 @@
+"""A `Trainer` that meets an outage, a failed cache, or rounds that never end."""
+
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import ROUND_SECONDS
+from test_lineage import MODEL, SCHEMA, TIMEOUT_SECONDS, wait_for_model, wait_until
+
+import onesum
+import onesum.trainer
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[onesum.LocalCluster]:
+    with onesum.LocalCluster(2, round_seconds=ROUND_SECONDS) as cluster:
+        yield cluster
+
+
+def start_thread(function: Callable[[], Any]) -> Future[Any]:
+    """The thread is a daemon, because a trainer waits for a stopped cluster forever."""
+    future = Future[Any]()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:  # noqa: BLE001
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
+
+
+def create_client(cluster: onesum.LocalCluster, **options: Any) -> onesum.Client:
+    return onesum.Client(cluster.trust_path, cluster.client.urls, **options)
+
+
+def start_step(
+    client: onesum.Client, directory: Path, schema: onesum.Schema = SCHEMA
+) -> Future[Any]:
+    def record_step() -> onesum.TrainingStep:
+        trainer = onesum.Trainer(client, schema, state_directory=directory, initial_model=MODEL)
+        return next(trainer.iterate_steps())
+
+    return start_thread(record_step)
+
+
+def test_a_trainer_of_a_named_task_starts_during_an_outage(
+    cluster: onesum.LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    task_id = cluster.create_task("outage", SCHEMA).trust.task_id
+    names = [name for name in cluster.node_names if name.startswith("aggregator")]
+    for name in names:
+        cluster.kill_node(name)
+    try:
+        client = create_client(cluster, task="outage", retry_timeout=0)
+        with pytest.raises(onesum.UnavailableError):
+            client.fetch_open_round()
+        step = start_step(client, tmp_path)
+        wait_until(lambda: "will retry" in caplog.text or step.done())
+    finally:
+        for name in names:
+            cluster.start_node(name)
+    wait_for_model(create_client(cluster, task="outage", retry_timeout=120), 1)
+    cluster.close_round("outage")
+    assert step.result(TIMEOUT_SECONDS).round_number == 1
+    assert client.trust.task_id == task_id
+
+
+def test_a_trainer_names_the_idle_rounds_before_its_schema(
+    cluster: onesum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
+    monkeypatch.setattr(onesum.trainer, "_IDLE_TIMEOUT_SECONDS", 0.1, raising=False)
+    client = cluster.create_task(
+        "idle", onesum.Schema(MODEL, clip=2, max_weight=1, noise_multiplier=0)
+    )
+    client.fetch_open_round()
+    assert cluster.client.reshape_task("idle", SCHEMA).first_round_number == 9
+    with pytest.raises(onesum.LineageError, match="`onesum close` for rounds 1 to 8"):
+        start_step(client, tmp_path).result(60)
+    for _ in range(8):
+        cluster.close_round("idle")
+    wait_until(lambda: client.fetch_schedule().open_round_number == 9)
+    step = start_step(client, tmp_path)
+    wait_for_model(client, 9)
+    cluster.close_round("idle")
+    assert step.result(TIMEOUT_SECONDS).round_number == 9
+
+
+def test_a_trainer_falls_back_from_a_cache_that_it_retries_for_long(
+    cluster: onesum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
+    trust = cluster.create_task("cached", SCHEMA).trust
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        client = onesum.Client(
+            trust,
+            cluster.client.urls,
+            download_urls=[f"http://127.0.0.1:{closed_port.getsockname()[1]}"],
+            trainer_key=cluster.trainer_key_path,
+            retry_timeout=3,
+        )
+        onesum.Trainer(
+            client, SCHEMA, state_directory=tmp_path, initial_model=MODEL
+        )._lineage.record_start(1)
+        cluster.close_round("cached")
+        assert start_step(client, tmp_path).result(90).round_number == 1

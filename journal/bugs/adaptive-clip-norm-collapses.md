@@ -1,0 +1,14 @@
+# Adaptive clipping drove the clip norm to zero
+
+**Found by.** A model-run test of training, on real processes.
+
+**How it showed.** With the guide's `clip` of 0.5 and `clip_norm` of 200, and sparse updates, `is_clipped` stayed 0. The clip norm fell without end, and the step was 0.35% of NumPy's after 14 rounds.
+
+**Cause.** A model's clip norm scaled each `clip` too. An update with fewer than `(clip_norm / clip)^2` nonzero values was then cut by the clips, and never reached the clip norm.
+
+**Fix.** A smaller clip norm leaves the clips unchanged, in encoding and in decoding. Computing only `is_clipped` before the scaled clips would have stopped the fall, but left each value cut to a 400th of the median norm.
+
+**Cost.** The step of the encoding is unchanged, so sums of old and new devices are valid. An old device still uses the scaled clips, and an old decoder still clamps the mean to them.
+If the clips permit a smaller norm than `clip_norm`, the norm that applies is below the model's stated one by the same ratio. Changing that would change the step, on which old and new devices must agree.
+
+**Test.** `a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm` in `onesum-tensors`.

@@ -1,0 +1,31 @@
+# The rounding error under Adam
+
+## Problem
+
+A model of 2,000,000 floats gets a `level` of 3, and the mean of 1,000 members then has an error of 3e-6 in every float. Adam divides each change by its own size.
+So in one real round, the rows of an embedding that no device had changed moved by 91% of the learning rate. With exact means they stay.
+
+## Options
+
+The figures are derived for that round, whose changed rows had a mean of 1e-3. Only the chosen option was run.
+
+| Option | Result |
+|---|---|
+| More `value_bits` by default | The error must fall to 1e-9, a hundredth of `epsilon`. That takes 12 more bits, and so 3 MB more than the upload's limit of 6.5 MB. It helps no existing task. |
+| An `epsilon` from the schema's step | For a drift below 1%, it must be 2.4e-4. The changed rows then lose a fifth of their step. |
+| Zero for every float within five deviations | It stops a dense change that is near the error, which Adam otherwise follows over many rounds. Small updates also have a smaller error than the formula's, so their whole mean would vanish. |
+| A test for each row | It misses a transposed embedding and a flat vector. |
+| **That threshold, only where the small floats are nothing but error** | Chosen |
+
+## The rule
+
+The small floats of a tensor have a mean square of 1 variance if they are error alone, and of 8.3 if they are the centre of a wide distribution. A tensor above 1.5 keeps all of its floats.
+The second condition covers small updates: nothing is removed if the removed floats would be most of the mean.
+
+The rule is part of the lineage's arithmetic, and so of its version. It does not apply to `FedAvg`, for which the error is small and has no bias, or to a schema with noise.
+
+## Limits
+
+- A tensor that has both untouched floats and many changes near the error keeps its error. Only more `value_bits` separate those.
+- In a sparse tensor, a true mean below five deviations gives no step. For the round above, that is one member's change of 0.015.
+- The loss of a whole training run was not measured again.

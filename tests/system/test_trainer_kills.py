@@ -1,0 +1,265 @@
+"""A trainer through kills between its writes, reshapes, a rebuild from a backup and a retirement."""
+
+import itertools
+import json
+import shutil
+import sys
+import threading
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import numpy as np
+import onesum
+
+from deployment import MEMBER_COUNT, empty_directory, wait_until
+
+TASK = "de"
+FIRST_RECOVERED_ROUND = 1_000_000_001
+LEARNING_RATE, MOMENTUM, INITIAL_VALUE = 0.5, 0.5, 3
+
+TRAINER_SOURCE = f"""
+import sys
+from pathlib import Path
+import numpy as np
+import onesum
+
+root, trust, key, schema_text, *urls = sys.argv[1:]
+client = onesum.Client(trust, urls, task={TASK!r}, trainer_key=key)
+schema = onesum.Schema.from_json(schema_text)
+def initialize_model(schema):
+    shapes = schema.shapes.items()
+    return {{name: np.full(shape, {INITIAL_VALUE}, np.float32) for name, shape in shapes}}
+trainer = onesum.Trainer(
+    client,
+    schema,
+    state_directory=Path(root, "lineage"),
+    initial_model=initialize_model(schema),
+    initialize_model=initialize_model,
+    optimizer=onesum.FedAvg({LEARNING_RATE}, momentum={MOMENTUM}),
+)
+list(trainer.iterate_steps())
+Path(root, "final.safetensors").write_bytes(trainer.model.to_bytes())
+"""
+
+
+def build_schema(row_count, names=("key", "query", "words")):
+    shapes = {"key": 2, "query": 2, "words": row_count}
+    model = {name: np.zeros(shapes[name], np.float32) for name in names}
+    return onesum.Schema(model, clip=1, clip_norm=10, max_weight=1, noise_multiplier=0)
+
+
+@contextmanager
+def supervise_trainer(deployment, schema):
+    """Yields an event for the trainer's normal end.
+
+    Each write ends with a rename, and a step has up to five. The starts are killed before their
+    second to seventh rename in turn.
+    """
+    key = deployment.directory / "authority/trainer.key"
+    arguments = [deployment.root, deployment.trust_path, key, schema.to_json(), *deployment.urls]
+    should_stop, has_ended, exit_codes = threading.Event(), threading.Event(), []
+
+    def restart_trainer():
+        for index in itertools.cycle(range(2, 8)):
+            command = ["strace", "-DD", "-o", "/dev/null", "-e", "trace=/^rename"]
+            command += ["-e", f"inject=/^rename:signal=KILL:when={index}"]
+            command += [sys.executable, "-B", "-c", TRAINER_SOURCE, *map(str, arguments)]
+            process = deployment.spawn_process("trainer", command)
+            while process.poll() is None:
+                if should_stop.wait(0.02):
+                    process.kill()
+                    process.wait()
+                    return
+            exit_codes.append(process.returncode)
+            if process.returncode >= 0:
+                has_ended.set()
+                return
+
+    thread = threading.Thread(target=restart_trainer)
+    thread.start()
+    try:
+        yield has_ended
+    finally:
+        should_stop.set()
+        thread.join()
+        print(deployment.read_log("trainer"))
+    assert exit_codes[-1] == 0
+    assert len(exit_codes) > 12
+
+
+def save_backup(deployment):
+    deployment.run_admin("backup", deployment.backup)
+    for name in ["authority", *deployment.list_names("aggregator")]:
+        shutil.copytree(deployment.directory / name, deployment.root / "saved" / name)
+
+
+def rebuild_from_backup(deployment):
+    """Loses the ledger, the stores and the replicas' states, and follows the runbook."""
+    deployment.stop_nodes()
+    deployment.erase_data("enclave")
+    for directory in [deployment.directory / "storage/ledger", *deployment.list_disks()]:
+        empty_directory(directory)
+    for name in ["authority", *deployment.list_names("aggregator")]:
+        shutil.rmtree(deployment.directory / name)
+        shutil.copytree(deployment.root / "saved" / name, deployment.directory / name)
+    deployment.start_nodes("enclave")
+    deployment.run_admin("format")
+    deployment.run_admin("restore", deployment.backup)
+    deployment.run("recover", deployment.directory)
+    deployment.run_admin("restore", deployment.backup)
+    deployment.start_nodes()
+    deployment.wait_until_ready()
+
+
+def test_the_model_is_numpy_s_and_verifies(create_deployment):
+    deployment = create_deployment("--memory-budget-mib", 2048).start_service()
+    key = deployment.directory / "authority/delegate.key"
+
+    def create_client(task=None):
+        options = {"task": task, "delegate_key": key, "retry_timeout": 90}
+        return onesum.Client(deployment.trust_path, deployment.urls, **options)
+
+    small, medium, large = map(build_schema, (2, 3, 4))
+    client = create_client().create_task(TASK, small)
+    devices = deployment.enroll_devices(MEMBER_COUNT)
+    sizes = {name: shape[0] for name, shape in large.shapes.items()}
+    weights = {name: np.full(size, float(INITIAL_VALUE)) for name, size in sizes.items()}
+    moments = {name: np.zeros(size) for name, size in sizes.items()}
+    rng, number = np.random.default_rng(0), 1
+
+    def wait_for_model():
+        def fetch_digest():
+            assert not has_ended.is_set()
+            schedule = client.fetch_schedule()
+            return schedule.open_round_number == number and schedule.model_digests.get(number)
+
+        return wait_until(fetch_digest, f"round {number} has a model")
+
+    def close_round():
+        nonlocal number
+        deployment.run_admin("close", number, "--task", TASK)
+        number += 1
+
+    def submit_changes():
+        digest, schema = wait_for_model(), client.fetch_schema(number)
+        shapes = schema.shapes.items()
+        change = {name: rng.uniform(-1, 1, shape).astype(np.float32) for name, shape in shapes}
+
+        def submit_change(device):
+            update = schema.encode(change, weight=1, device=device, model=digest)
+            client.submit(device, update, round_number=number)
+
+        with ThreadPoolExecutor(100) as pool:
+            list(pool.map(submit_change, devices))
+        for name, values in change.items():
+            moment = moments[name][: len(values)]
+            moment[:] = MOMENTUM * moment + values
+            weights[name][: len(values)] += LEARNING_RATE * moment
+
+    def abort_rounds(end_number):
+        while number < end_number:
+            wait_for_model()
+            close_round()
+
+    def reshape_task(schema):
+        wait_for_model()
+        return create_client().reshape_task(TASK, schema).first_round_number
+
+    def has_recorded_sum(round_number):
+        with suppress(FileNotFoundError):
+            steps = json.loads(Path(deployment.root, "lineage/lineage.json").read_text())["steps"]
+            return any(step["kind"] == "sum" and step["round"] == round_number for step in steps)
+        return False
+
+    # The trainer's schema has the digest of `small`, and another order.
+    shuffled = build_schema(2, ("query", "words", "key"))
+    with supervise_trainer(deployment, shuffled) as has_ended:
+        wait_for_model()
+        save_backup(deployment)
+        abort_rounds(reshape_task(medium))
+        # The only sum of the first reshape follows the first model of the second.
+        first_number = reshape_task(large)
+        abort_rounds(first_number - 2)
+        for _ in range(2):
+            submit_changes()
+            close_round()
+            abort_rounds(first_number)
+        wait_until(lambda: has_recorded_sum(first_number), "the trainer has the last sum")
+
+        # The recovery returns to `small`, and the operator repeats the reshape.
+        rebuild_from_backup(deployment)
+        client, number = create_client(TASK), FIRST_RECOVERED_ROUND
+        first_number = reshape_task(large)
+        for _ in range(2):
+            submit_changes()
+            close_round()
+        abort_rounds(first_number)
+        submit_changes()
+        create_client().retire_task(TASK)
+        close_round()
+        wait_until(has_ended.is_set, "the trainer has ended")
+
+    path = deployment.root / "final.safetensors"
+    for name, actual in onesum.ModelFile(path.read_bytes()).load_tensors().items():
+        np.testing.assert_allclose(actual, weights.pop(name), atol=1e-4, err_msg=name)
+    assert not weights
+    options = ["--archive", deployment.root / "lineage", "--trust", deployment.trust_path]
+    assert json.loads(deployment.run("verify-model", path, *options, "--json"))["sum_count"] == 5
+
+
+@contextmanager
+def serve_outcomes(origin):
+    """Yields the URL of a cache that keeps each outcome for good, and has no other file."""
+    outcomes = {}
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            path = self.path.partition("?")[0]
+            if path.endswith("/outcome") and path not in outcomes:
+                with urllib.request.urlopen(origin + path) as response:
+                    outcomes[path] = response.read()
+            self.send_response(200 if path in outcomes else 502)
+            self.end_headers()
+            self.wfile.write(outcomes.get(path, b""))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_trainer_passes_a_lost_round_whose_outcome_is_cached(create_deployment):
+    schema = build_schema(2)
+    deployment = create_deployment(schema=schema).start_service()
+    model = {name: np.zeros(shape, np.float32) for name, shape in schema.shapes.items()}
+    change = {name: tensor + 0.5 for name, tensor in model.items()}
+    with serve_outcomes(deployment.urls[0]) as cache_url:
+
+        def create_client(**options):
+            key = deployment.directory / "authority/trainer.key"
+            return onesum.Client(deployment.trust_path, deployment.urls, trainer_key=key, **options)
+
+        def create_trainer():
+            client = create_client(download_urls=[cache_url], retry_timeout=1)
+            directory = deployment.root / "lineage"
+            return onesum.Trainer(client, schema, state_directory=directory, initial_model=model)
+
+        create_trainer()._lineage.record_start(1)
+        save_backup(deployment)
+        client = create_client(retry_timeout=90)
+        client.publish_model(1, onesum.ModelFile(model))
+        devices = deployment.enroll_devices(MEMBER_COUNT)
+        updates = [schema.encode(change, weight=1, device=one, model=model) for one in devices]
+        deployment.submit_updates(devices, updates, 1)
+        deployment.run_admin("close", 1)
+        client.fetch_result(1)
+        next(create_client(download_urls=[cache_url]).follow_outcomes(1))
+
+        rebuild_from_backup(deployment)
+        step = next(create_trainer().iterate_steps())
+    assert (step.round_number, step.abort_reason) == (1, "round_in_gap")
