@@ -69,7 +69,10 @@ async fn the_client_commands_work_in_a_named_task_and_tell_it_from_its_successor
     service.workspace.expect_success("task retire task de");
     service.run_operator_command("close 1 --task de");
     service.wait_for_deletion("de").await;
-    expect_exit(&format!("{submit} --task de --model own.bin"), 1, "retired");
+    let repeated = format!("{submit} --task de --model own.bin");
+    expect_exit(&repeated, 1, "already saved in round 1");
+    service.write_update("other.npy", &[4, 5, 6]);
+    expect_exit(&repeated.replace("update.npy", "other.npy"), 1, "retired");
     let lines = service.run_client_command("audit --task de");
     assert_eq!(
         lines.matches(&format!("task {first_id}")).count(),
