@@ -10,7 +10,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_aggregator::{AggregatorConfig, StagingConfig};
+use onesum_aggregator::AggregatorConfig;
 use onesum_client::{HttpTransport, Transport};
 use onesum_protocol::Document;
 use onesum_storage::Zone;
@@ -22,6 +22,7 @@ use zeroize::Zeroizing;
 
 use super::{
     JOIN_PATH, JoinReply, JoinRequest, JoinSettings, JoinToken, KnownRevocations, SignedGrant,
+    set_host_settings,
 };
 use crate::enrolment_servers::get_unix_seconds;
 use crate::files::{self, Mode};
@@ -115,7 +116,7 @@ impl JoinOptions {
         loop {
             sleep((lifetime / 4).min(MAX_RENEWAL_INTERVAL)).await;
             let reply = self.renew_files().await?;
-            if reply.settings != current.settings {
+            if reply.settings.needs_restart_from(&current.settings) {
                 return Ok(reply);
             }
         }
@@ -225,19 +226,8 @@ impl JoinOptions {
             .join(layout::CONFIG_FILE);
         let mut config: AggregatorConfig = toml::from_str(&settings.config_toml)
             .map_err(|error| ClusterError::from_contents(&path, error))?;
-        (config.server.listen, config.zone) = (self.listen, self.zone.clone());
-        (
-            config.memory_budget_bytes,
-            config.thread_count,
-            config.storage_root,
-        ) = (None, None, None);
-        (config.routes, config.store_directories) = Default::default();
-        config.staging = StagingConfig {
-            memory_bytes: None,
-            resident_bytes: None,
-            spill_bytes: measure_spill_share(&self.directory, 1),
-            spill_directory: layout::DATA_DIRECTORY.into(),
-        };
+        let spill_bytes = measure_spill_share(&self.directory, 1);
+        set_host_settings(&mut config, self.listen, self.zone.clone(), spill_bytes);
         self.write_node_files(&settings.files)?;
         files::write_file(
             &self.directory.join(layout::TRUST_FILE),

@@ -9,9 +9,12 @@ mod server;
 mod tokens;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_aggregator::{AggregatorConfig, StagingConfig};
 use onesum_protocol::Document;
+use onesum_storage::Zone;
 use onesum_transport::pki::SerialNumber;
 
 pub use agent::{JoinOptions, run_joined_aggregator};
@@ -120,12 +123,41 @@ impl Document for KnownRevocations {
 }
 
 /// What an aggregator reads only at its start.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 struct JoinSettings {
     /// It lacks the settings of the new node's host.
     config_toml: String,
     trust_toml: String,
     files: Vec<(String, Vec<u8>)>,
+}
+
+impl JoinSettings {
+    /// The hosts' trust files differ with their age, but each anchors the same chain.
+    fn needs_restart_from(&self, running: &Self) -> bool {
+        (&self.config_toml, &self.files) != (&running.config_toml, &running.files)
+    }
+}
+
+/// Replaces each setting of `config` that belongs to one host.
+fn set_host_settings(
+    config: &mut AggregatorConfig,
+    listen: SocketAddr,
+    zone: Option<Zone>,
+    spill_bytes: u64,
+) {
+    (config.server.listen, config.zone) = (listen, zone);
+    (
+        config.memory_budget_bytes,
+        config.thread_count,
+        config.storage_root,
+    ) = (None, None, None);
+    (config.routes, config.store_directories) = Default::default();
+    config.staging = StagingConfig {
+        memory_bytes: None,
+        resident_bytes: None,
+        spill_bytes,
+        spill_directory: crate::layout::DATA_DIRECTORY.into(),
+    };
 }
 
 impl Document for JoinReply {

@@ -20,6 +20,7 @@ use zeroize::Zeroizing;
 
 use super::{
     Grant, JOIN_PATH, JoinReply, JoinRequest, JoinSettings, SignedGrant, generate_name_suffix,
+    set_host_settings,
 };
 use crate::enrolment_servers::get_unix_seconds;
 use crate::host::Location;
@@ -207,6 +208,8 @@ impl JoinServer {
             (bucket.authority.iter_mut())
                 .try_for_each(|path| copy_file(path, format!("bucket-{index}.pem")))?;
         }
+        // Every aggregator must give the same settings, or the loss of one would restart the nodes that renew there.
+        set_host_settings(&mut config, ([0; 4], 0).into(), None, 0);
         (config.name, config.trust) = (name.to_owned(), get_host_path(layout::TRUST_FILE));
         config.internal_tls = ClientTls::new(
             layout::TLS_AUTHORITY_FILE.into(),
