@@ -52,14 +52,15 @@ spec:
             matchLabels: {onesum/role: enclave}
       containers:
         - name: node
-          args: [enclave, --config, "/var/lib/onesum/host/$(POD_NAME)/config.toml"]
+          # The volume has one replica. After `onesum replace-replica`, that has another name and port.
+          command: [sh, -c, "exec onesum enclave --config /var/lib/onesum/host/enclave-*/config.toml"]
           # The launcher caps the enclave at 64 MB. This limit also covers the launcher and its connections.
           resources:
             requests: {cpu: "2", memory: 512Mi}
             limits: {memory: 512Mi}
-          # The port requires a client certificate, which the kubelet lacks.
+          # The port requires a client certificate, which the kubelet lacks. 0A is the state of a listening socket.
           readinessProbe:
-            tcpSocket: {port: 7400}
+            exec: {command: [grep, -qs, " 0A ", /proc/net/tcp, /proc/net/tcp6]}
             periodSeconds: 5
   volumeClaimTemplates:
     - metadata:

@@ -84,7 +84,10 @@ impl Supervisor {
         self.wait_for_free_ports().await?;
         self.cluster.start_all()?;
         self.wait_until_ready().await?;
-        self.write_process_list()?;
+        // The loop repeats the write, and a full store must still serve its results.
+        if let Err(error) = self.write_process_list() {
+            tracing::warn!("{error}");
+        }
         on_ready(&self.written_entries);
 
         loop {

@@ -48,6 +48,8 @@ impl AccessPolicy {
         policy
             .readable_paths
             .push(ReplicaAddresses::DIRECTORY.into());
+        let _ = fs::create_dir(layout::POLICY_DIRECTORY);
+        policy.allow_policy_directory();
         if let Ok(Some(addresses)) = ReplicaAddresses::load(ReplicaAddresses::PATH.as_ref()) {
             policy.allow_peers(&addresses.enclave_urls);
         }
@@ -108,8 +110,15 @@ impl AccessPolicy {
     fn for_server(server: &ServerConfig, data_directory: &Path) -> Self {
         let mut policy = Self::default();
         if let Some(tls) = server.tls.clone() {
-            policy.readable_paths = vec![tls.certificate, tls.private_key];
-            policy.readable_paths.extend(tls.client_authority);
+            for path in [tls.certificate, tls.private_key]
+                .into_iter()
+                .chain(tls.client_authority)
+            {
+                policy
+                    .readable_paths
+                    .extend(list_renewal_directories(&path));
+                policy.readable_paths.push(path);
+            }
         }
         // A rule for a certificate's file would not cover its replacement. A node's directory in a host's has
         // no other node's secret, which is unknown for a config file elsewhere.
@@ -133,6 +142,19 @@ impl AccessPolicy {
     fn allow_peers<'a>(&mut self, urls: impl IntoIterator<Item = &'a Url>) {
         self.resolves_names |= urls.into_iter().any(|url| url.domain().is_some());
     }
+}
+
+/// Lists the directories of the TLS file at `path` and of its link's target, in which a renewal puts another file.
+/// It omits one that is in the host's directory or contains that, since other nodes' secrets are there.
+fn list_renewal_directories(path: &Path) -> Vec<PathBuf> {
+    let (Ok(host_directory), Ok(target)) = (fs::canonicalize(".."), fs::canonicalize(path)) else {
+        return Vec::new();
+    };
+    let directories =
+        [path, &target].map(|path| fs::canonicalize(onesum_fs::get_parent_directory(path)));
+    (directories.into_iter().flatten())
+        .filter(|one| !one.starts_with(&host_directory) && !host_directory.starts_with(one))
+        .collect()
 }
 
 /// Lists the directories in which `config` lets the cluster map put a store.
