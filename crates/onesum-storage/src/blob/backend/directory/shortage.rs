@@ -16,13 +16,10 @@ const RECORD_NAME: &str = ".space-shortage";
 /// A writer that still needs the space has failed again within this time.
 const RECORD_LIFETIME: Duration = Duration::from_secs(20);
 
-/// Covers the file system's metadata.
-const MARGIN_BYTES: u64 = 1 << 20;
-
 /// Call it after a failed write of `size` bytes. It records nothing if the disk has room.
 pub fn record_failed_write(root: &Root, size: usize) -> io::Result<()> {
     // A commit writes two blobs at once.
-    let required_bytes = 2 * size as u64 + MARGIN_BYTES;
+    let required_bytes = 2 * size as u64;
     if root.measure_free_space()? >= required_bytes {
         return Ok(());
     }
