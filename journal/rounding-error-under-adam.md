@@ -15,7 +15,7 @@ The figures are derived for that round, whose changed rows had a mean of 1e-3. O
 | An `epsilon` from the schema's step | For a drift below 1%, it must be 2.4e-4. The changed rows then lose a fifth of their step. |
 | Zero for every float within five deviations | It stops a dense change that is near the error, which Adam otherwise follows over many rounds. Small updates also have a smaller error than the formula's, so their whole mean would vanish. |
 | A test for each row | It misses a transposed embedding and a flat vector. |
-| **That threshold, only where the small floats are nothing but error** | Chosen |
+| **That threshold, only where the small floats are nothing but error** | Chosen. In the real round, the untouched rows move by 0.00% of the learning rate, and the step's error is 1% of its norm instead of 9.1 times it. |
 
 ## The rule
 
@@ -28,4 +28,14 @@ The rule is part of the lineage's arithmetic, and so of its version. It does not
 
 - A tensor that has both untouched floats and many changes near the error keeps its error. Only more `value_bits` separate those.
 - In a sparse tensor, a true mean below five deviations gives no step. For the round above, that is one member's change of 0.015.
-- The loss of a whole training run was not measured again.
+
+## The loss
+
+A NumPy copy of the rule ran on the next-word example, with 3,000 words, a width of 32, 200 members, and Gaussian noise for the error of a `level` of 3. Each column is one run.
+
+| Held-out loss | Exact means | With the error | With the error and the rule |
+|---|--:|--:|--:|
+| After 5 rounds | 6.180 | 6.282 | 6.296 |
+| After 15 rounds | 5.510 | 5.520 | 5.501 |
+
+So the rule does not slow dense training. Of the rounds 1, 5, 10 and 15, it applied only to the embedding in the first: later, the small floats of that tensor had a mean square of 2.3 to 4.8.

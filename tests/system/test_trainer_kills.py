@@ -5,11 +5,11 @@ import json
 import shutil
 import sys
 import threading
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.error import HTTPError
 
 import numpy as np
 import onesum
@@ -211,19 +211,27 @@ def test_the_model_is_numpy_s_and_verifies(create_deployment):
 
 
 @contextmanager
-def serve_outcomes(origin):
-    """Yields the URL of a cache that keeps each outcome for good, and has no other file."""
+def serve_outcomes(deployment):
+    """Yields the URL of a cache that keeps each outcome for good, and no other file."""
     outcomes = {}
+
+    def fetch_reply(path):
+        try:
+            reply = deployment.opener.open(deployment.urls[0] + path)
+        except HTTPError as error:
+            reply = error
+        with reply:
+            return reply.status, reply.read()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             path = self.path.partition("?")[0]
-            if path.endswith("/outcome") and path not in outcomes:
-                with urllib.request.urlopen(origin + path) as response:
-                    outcomes[path] = response.read()
-            self.send_response(200 if path in outcomes else 502)
+            status, body = outcomes.get(path) or fetch_reply(path)
+            if status == 200 and path.endswith("/outcome"):
+                outcomes[path] = status, body
+            self.send_response(status)
             self.end_headers()
-            self.wfile.write(outcomes.get(path, b""))
+            self.wfile.write(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
@@ -238,7 +246,7 @@ def test_a_trainer_passes_a_lost_round_whose_outcome_is_cached(create_deployment
     deployment = create_deployment(schema=schema).start_service()
     model = {name: np.zeros(shape, np.float32) for name, shape in schema.shapes.items()}
     change = {name: tensor + 0.5 for name, tensor in model.items()}
-    with serve_outcomes(deployment.urls[0]) as cache_url:
+    with serve_outcomes(deployment) as cache_url:
 
         def create_client(**options):
             key = deployment.directory / "authority/trainer.key"

@@ -13,6 +13,7 @@ from test_lineage import MODEL, SCHEMA, TIMEOUT_SECONDS, wait_for_model, wait_un
 
 import onesum
 import onesum.trainer
+from onesum._published_files import PublishedFiles
 
 
 @pytest.fixture(scope="module")
@@ -93,21 +94,44 @@ def test_a_trainer_names_the_idle_rounds_before_its_schema(
 
 
 def test_a_trainer_falls_back_from_a_cache_that_it_retries_for_long(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The trust file has the schema, so the outcome is the first request to the cache."""
+    monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
+    with (
+        onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster,
+        socket.socket() as closed_port,
+    ):
+        closed_port.bind(("127.0.0.1", 0))
+        cache_url = f"http://127.0.0.1:{closed_port.getsockname()[1]}"
+        step = start_step(
+            create_client(cluster, download_urls=[cache_url], retry_timeout=5), tmp_path
+        )
+        wait_for_model(cluster.client, 1)
+        cluster.close_round()
+        assert step.result(90).round_number == 1
+
+
+def test_a_failure_to_publish_is_retried_and_blocks_no_final_round(
     cluster: onesum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
-    trust = cluster.create_task("cached", SCHEMA).trust
-    with socket.socket() as closed_port:
-        closed_port.bind(("127.0.0.1", 0))
-        client = onesum.Client(
-            trust,
-            cluster.client.urls,
-            download_urls=[f"http://127.0.0.1:{closed_port.getsockname()[1]}"],
-            trainer_key=cluster.trainer_key_path,
-            retry_timeout=3,
-        )
-        onesum.Trainer(
-            client, SCHEMA, state_directory=tmp_path, initial_model=MODEL
-        )._lineage.record_start(1)
-        cluster.close_round("cached")
-        assert start_step(client, tmp_path).result(90).round_number == 1
+    client, failure_count = cluster.create_task("refused", SCHEMA), 1
+
+    def restore_files(*_: object) -> None:
+        nonlocal failure_count
+        if failure_count > 0:
+            failure_count -= 1
+            raise ValueError("the round has another schema")
+
+    monkeypatch.setattr(PublishedFiles, "restore_files", restore_files)
+    step = start_step(client, tmp_path)
+    wait_until(lambda: step.done() or 3 in client.fetch_schedule().model_digests)
+    cluster.close_round("refused")
+    assert step.result(TIMEOUT_SECONDS).round_number == 1
+
+    failure_count = 100
+    cluster.close_round("refused")
+    wait_until(lambda: client.fetch_schedule().pending_round_number == 3)
+    assert start_step(client, tmp_path).result(TIMEOUT_SECONDS).round_number == 2
+    with pytest.raises(ValueError, match="another schema"):
+        start_step(client, tmp_path).result(TIMEOUT_SECONDS)

@@ -244,7 +244,7 @@ class Trainer:
                 with suppress(ModelConflictError, RoundClosedError):
                     client.publish_model(number, model, **self._round_plan)
 
-    def _record_round(self, round_count: int) -> TrainingStep | None:
+    def _record_round(self, round_count: int, *, is_retry: bool = False) -> TrainingStep | None:
         """Publishes models for the next `round_count` rounds, and awaits the first.
 
         Returns `None` once the last round of a retired task is recorded.
@@ -272,6 +272,9 @@ class Trainer:
         except UnavailableError:
             raise
         except Exception as error:
+            if not is_retry:
+                # A recovery since the schedule was read can have changed a round's schema.
+                return self._record_round(round_count, is_retry=True)
             # The error recurs once every final round is recorded.
             if number is None or not is_final:
                 raise
