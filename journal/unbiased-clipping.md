@@ -14,11 +14,13 @@ of 145. The mean was 0.126 times the change, and 87% of it was exactly 0.
 | Scale the integers to the bound, and round at random | Exceeds the bound: for values of one step the squared norm falls by the scale, not by its square. Not built. |
 | The same, to the bound less `sqrt(d)` | Always fits, but leaves nothing here: the floats' share of the bound is 105, and `sqrt(d)` is 141. Not built. |
 | The same, less a tail bound on the rounding | Costs about 5 units of norm, which erases small bounds, and still needs a fallback in constant time. Not built. |
-| Draw the dithers once, and bisect for the largest scale that fits (chosen for integers) | 0.9345, with 0.2% zeros. Never exceeds the bound. |
+| Draw the dithers once, and bisect for the largest scale that fits (chosen first; now only for runs of floats) | 0.9345, with 0.2% zeros. Never exceeds the bound. |
 
 0.9345 is all that the bound permits. The weight takes 100 of the 145, and a vector of zeros and ones keeps only the squared ratio of the
 norms, `(105 / 109)^2`. The scale depends on the dithers, so it is not strictly independent of any one of them. A value that holds a fraction `f` of
 the squared norm can be biased by about `f` steps. A test finds no bias at four standard errors, for values of 1 to 40 steps.
+
+That bias halves a value at a bound of 1, so a task's `norm_bound` now [uses pivotal sampling](bugs/small-norm-bound-biases-clipping.md).
 
 ## Cost
 

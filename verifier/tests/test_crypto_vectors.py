@@ -92,7 +92,7 @@ def encode_signed(values: Iterable[int], size: int) -> bytes:
 
 
 def clip_update(parameters: Parameters, update: Sequence[int], rounding_key: bytes) -> list[int]:
-    """spec/upload-format-3.md#clipping, without exact values."""
+    """spec/upload-format-3.md#clipping for a run of floats, which format 2 applied to an update."""
     bound, squared_norm = parameters.clipping_bound, sum(x * x for x in update)
     if squared_norm <= bound**2:
         return list(update)

@@ -1,7 +1,7 @@
 //! Scales an update down to the task's norm bound, with unbiased rounding and in constant time.
 //!
-//! Rounding at random lengthens a vector, by an amount that depends on its values. So each value's
-//! dither is drawn once, and a bisection finds the largest scale whose rounded vector fits.
+//! Rounding at random lengthens a vector, by an amount that depends on its values. So a bisection finds the
+//! largest scale whose rounded vector fits. See `journal/unbiased-clipping.md`.
 
 use std::ops::Range;
 
@@ -12,6 +12,7 @@ use crate::buffer::Buffer;
 use crate::constant_time::{compute_square_root, declassify_choice, find_largest, is_less};
 use crate::errors::UpdateError;
 use crate::keystream::Keystream;
+use crate::pivotal_rounding::{FRACTION_BITS, Magnitude, PivotalRounder, compute_max_squared_norm};
 use crate::simd::dispatch;
 
 /// The fractional bits of a scale. A norm is below 2^44, so the scale of a bound of 1 keeps 19 bits.
@@ -36,9 +37,41 @@ pub fn clip_update(
     rounding_key: &[u8; 32],
 ) -> Result<bool, UpdateError> {
     let clipper = Clipper::new(values, exact_ranges, norm_bound)?;
-    let (scaled, is_clipped) = (clipper.scale_update(rounding_key), clipper.is_clipped());
-    values.copy_from_slice(&scaled[..values.len()]);
+    // The scale depends on no dither, or one that rounds a value up would also lower it.
+    let scale = clipper.search_scale(|scale| {
+        let ranges = &clipper.scaled_ranges;
+        let slices = ranges.iter().map(|range| &values[range.clone()]);
+        dispatch!(|_simd| compute_max_squared_norm(
+            slices.flatten().map(|value| scale_exactly(*value, scale))
+        ))
+    });
+    // Each element holds its dither, then its decision, and then its scaled value.
+    let mut output = draw_dithers(rounding_key, values.len() + 1);
+    let mut rounder = PivotalRounder::default();
+    for (index, value) in clipper.iterate_scaled_values() {
+        output[index] = rounder.add_magnitude(scale_exactly(value, scale), output[index]);
+    }
+    let mut reader = rounder.finalize(output[values.len()]);
+    for (index, value) in clipper.iterate_scaled_values().rev() {
+        let magnitude = reader.round_magnitude(scale_exactly(value, scale), output[index]);
+        output[index] = copy_sign(magnitude, value);
+    }
+    let is_clipped = clipper.is_clipped();
+    for range in clipper.scaled_ranges {
+        values[range.clone()].copy_from_slice(&output[range]);
+    }
     Ok(is_clipped.into())
+}
+
+/// Like [`clip_update`], for a run of rotated floats. It rounds each value independently, which vectorizes, and lets the
+/// scale depend on the dithers. That biases a value by its share of the squared norm, in steps, which a rotation makes tiny.
+pub(crate) fn clip_run(values: &mut [i32], run_bound: u64, rounding_key: &[u8; 32]) {
+    let clipper = Clipper::new(values, &[], run_bound).expect("no value is exact");
+    // Each element holds its dither until it is replaced by the scaled value.
+    let mut output = draw_dithers(rounding_key, values.len());
+    let scale = clipper.search_scale(|scale| sum_scaled_squares(values, &output, scale));
+    dispatch!(|_simd| scale_values(values, scale, &mut output));
+    values.copy_from_slice(&output[..values.len()]);
 }
 
 /// Returns what [`clip_update`] would, in one pass.
@@ -55,8 +88,7 @@ pub fn check_norm(
 /// An update whose exact values fit the bound.
 struct Clipper<'a> {
     values: &'a [i32],
-    exact_ranges: &'a [Range<usize>],
-    /// The complement of `exact_ranges`.
+    /// The complement of the exact ranges.
     scaled_ranges: Vec<Range<usize>>,
     /// The squared norm of the values in `scaled_ranges`.
     squared_norm: Zeroizing<u128>,
@@ -67,7 +99,7 @@ struct Clipper<'a> {
 impl<'a> Clipper<'a> {
     fn new(
         values: &'a [i32],
-        exact_ranges: &'a [Range<usize>],
+        exact_ranges: &[Range<usize>],
         norm_bound: u64,
     ) -> Result<Self, UpdateError> {
         let sum_ranges = |ranges: &[Range<usize>]| -> u128 {
@@ -81,7 +113,6 @@ impl<'a> Clipper<'a> {
         let scaled_ranges = complement_ranges(exact_ranges, values.len());
         Ok(Self {
             values,
-            exact_ranges,
             squared_norm: sum_ranges(&scaled_ranges).into(),
             squared_bound: (squared_bound - exact_sum).into(),
             scaled_ranges,
@@ -92,24 +123,9 @@ impl<'a> Clipper<'a> {
         is_less(*self.squared_bound, *self.squared_norm)
     }
 
-    fn scale_update(&self, rounding_key: &[u8; 32]) -> Buffer<i32> {
-        // Each element holds its dither until it is replaced by the scaled value.
-        let mut output = Buffer::new(self.values.len().next_multiple_of(64 / size_of::<i32>()));
-        Keystream::new("onesum v2 clipping dither", rounding_key, 0).fill(&mut output);
-        let scale = self.search_scale(&output);
-        let scale = u64::conditional_select(&(1 << SCALE_BITS), &scale, self.is_clipped());
-        for range in &self.scaled_ranges {
-            let (values, output) = (&self.values[range.clone()], &mut output[range.clone()]);
-            dispatch!(|_simd| scale_values(values, scale, output));
-        }
-        for range in self.exact_ranges {
-            output[range.clone()].copy_from_slice(&self.values[range.clone()]);
-        }
-        output
-    }
-
-    /// Returns a scale below 1 at which the values, rounded with `dithers`, fit the bound.
-    fn search_scale(&self, dithers: &[i32]) -> u64 {
+    /// Returns 1 if the update fits. Otherwise it returns a lower scale, at which the result of
+    /// `compute_squared_norm` fits.
+    fn search_scale(&self, compute_squared_norm: impl Fn(u64) -> u128) -> u64 {
         let bound = compute_square_root(*self.squared_bound);
         let norm = u128::from(compute_square_root(self.squared_norm.wrapping_sub(1))) + 1;
         let divide_by_norm = |dividend: u64| {
@@ -126,15 +142,22 @@ impl<'a> Clipper<'a> {
             min_scale + offset as u64
         };
         let step = find_largest(SEARCH_BITS, *self.squared_bound, |step| {
-            let scale = interpolate_scale(step);
-            let sum_range = |range: &Range<usize>| {
-                let (values, dithers) = (&self.values[range.clone()], &dithers[range.clone()]);
-                sum_scaled_squares(values, dithers, scale)
-            };
-            self.scaled_ranges.iter().map(sum_range).sum()
+            compute_squared_norm(interpolate_scale(step))
         });
-        interpolate_scale(step.into())
+        let scale = interpolate_scale(step.into());
+        u64::conditional_select(&(1 << SCALE_BITS), &scale, self.is_clipped())
     }
+
+    fn iterate_scaled_values(&self) -> impl DoubleEndedIterator<Item = (usize, i32)> {
+        (self.scaled_ranges.iter().cloned().flatten()).map(|index| (index, self.values[index]))
+    }
+}
+
+/// Returns at least `count` dithers.
+fn draw_dithers(rounding_key: &[u8; 32], count: usize) -> Buffer<i32> {
+    let mut dithers = Buffer::new(count.next_multiple_of(64 / size_of::<i32>()));
+    Keystream::new("onesum v2 clipping dither", rounding_key, 0).fill(&mut dithers);
+    dithers
 }
 
 /// Returns the ranges of `0..length` that the disjoint `ranges` omit.
@@ -178,18 +201,33 @@ fn sum_squared_magnitudes(magnitudes: impl Iterator<Item = u32>) -> u128 {
 #[inline(always)]
 fn scale_values(values: &[i32], scale: u64, output: &mut [i32]) {
     for (output, value) in output.iter_mut().zip(values) {
-        let (magnitude, sign) = (scale_magnitude(*value, scale, *output), value >> 31);
-        *output = (magnitude.cast_signed() ^ sign).wrapping_sub(sign);
+        *output = copy_sign(scale_magnitude(*value, scale, *output), *value);
     }
+}
+
+#[inline(always)]
+fn copy_sign(magnitude: u32, value: i32) -> i32 {
+    let sign = value >> 31;
+    (magnitude.cast_signed() ^ sign).wrapping_sub(sign)
+}
+
+#[inline(always)]
+fn scale_exactly(value: i32, scale: u64) -> Magnitude {
+    multiply_magnitude(value, scale) >> (DITHER_BITS - FRACTION_BITS)
 }
 
 /// Rounds up with a probability equal to the fractional part, if `dither` is uniform.
 #[inline(always)]
 fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
+    ((multiply_magnitude(value, scale) + u64::from(dither.cast_unsigned())) >> DITHER_BITS) as u32
+}
+
+/// Returns the scaled magnitude of `value`, with [`DITHER_BITS`] fractional bits.
+#[inline(always)]
+fn multiply_magnitude(value: i32, scale: u64) -> u64 {
     const LOW_BITS: u32 = SCALE_BITS - DITHER_BITS;
     // Unlike one product of 128 bits, two of 64 vectorize.
     let (high, low) = (scale >> LOW_BITS, scale % (1 << LOW_BITS));
     let magnitude = u64::from(value.unsigned_abs());
-    let product = magnitude * high + ((magnitude * low) >> LOW_BITS);
-    ((product + u64::from(dither.cast_unsigned())) >> DITHER_BITS) as u32
+    magnitude * high + ((magnitude * low) >> LOW_BITS)
 }

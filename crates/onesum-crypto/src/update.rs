@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::buffer::{Buffer, collect_buffer};
 use crate::cache::Cache;
-use crate::clipping::{clip_update, sum_squares};
+use crate::clipping::{clip_run, sum_squares};
 use crate::constant_time::{declassify_choice, is_less};
 use crate::errors::UpdateError;
 use crate::executor::Executor;
@@ -314,7 +314,7 @@ impl Layout {
         Executor::for_device(self, thread_count).run_jobs(runs, |(run_index, run)| {
             let parts = [&rounding_key[..], &run_index.to_le_bytes()];
             let run_key = Zeroizing::new(derive_digest("onesum v3 run clipping", &parts));
-            clip_update(run, &[], self.run_bound, &run_key).expect("no value is exact");
+            clip_run(run, self.run_bound, &run_key);
         });
     }
 }

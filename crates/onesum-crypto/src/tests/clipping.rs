@@ -78,6 +78,48 @@ fn clipping_scales_small_and_large_values_alike_on_average() {
 }
 
 #[test]
+fn clipping_to_a_small_bound_keeps_the_direction() {
+    const KEY_COUNT: u32 = 20_000;
+    let updates: [&[i32]; 3] = [
+        &[100_000, 10_000],
+        &[-10, 70, 0, 3, -25],
+        &[i32::MIN, 1 << 29, 1 << 27],
+    ];
+    for (values, bound) in updates
+        .into_iter()
+        .flat_map(|values| [1, 2, 4, 10].map(|bound| (values, bound)))
+    {
+        let (mut rng, mut sums) = (StdRng::seed_from_u64(bound), vec![0; values.len()]);
+        for _ in 0..KEY_COUNT {
+            let mut clipped = values.to_vec();
+            clip_update(&mut clipped, &[], bound, &rng.random()).unwrap();
+            assert!(clipped.iter().map(|value| value.pow(2) as u64).sum::<u64>() <= bound * bound);
+            (sums.iter_mut().zip(clipped)).for_each(|(sum, value)| *sum += value);
+        }
+        let means = Vec::from_iter(
+            sums.iter()
+                .map(|sum| f64::from(*sum) / f64::from(KEY_COUNT)),
+        );
+        let multiply = |left: &[f64], right: &[f64]| -> f64 {
+            left.iter()
+                .zip(right)
+                .map(|(left, right)| left * right)
+                .sum()
+        };
+        let values = Vec::from_iter(values.iter().copied().map(f64::from));
+        let scale = multiply(&means, &values) / multiply(&values, &values);
+        assert!(
+            multiply(&means, &means).sqrt() > bound as f64 / 2.0,
+            "{means:?}"
+        );
+        for (mean, value) in means.iter().zip(&values) {
+            // Four standard errors.
+            assert!((mean - scale * value).abs() < 0.014, "{bound}: {means:?}");
+        }
+    }
+}
+
+#[test]
 fn clipping_keeps_exact_ranges_in_any_order_on_every_backend() {
     let mut values = vec![-5_000; 103];
     (values[0], values[50], values[102]) = (400, 0, -300);

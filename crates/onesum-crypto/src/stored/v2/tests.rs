@@ -5,10 +5,11 @@ use serde_json::Value;
 
 use super::ring::DEGREE;
 use super::*;
+use crate::clipping::clip_run;
 use crate::keystream::Keystream;
 use crate::sampling::sample_binomial;
 use crate::stored::pedersen::commit_fields;
-use crate::{Backend, MAX_CLIENTS, MAX_DIMENSION, clip_update};
+use crate::{Backend, MAX_CLIENTS, MAX_DIMENSION};
 
 /// A result, and what the enclave certified about it.
 struct Published {
@@ -123,7 +124,8 @@ fn results_match_the_test_vectors_on_every_backend() {
                     .map(|index| ((start + index * step) % period - period / 2) as i32),
             );
             if let Some(bound) = layout.clipping_bound() {
-                clip_update(&mut values, &[], bound, &[0; 32]).unwrap();
+                // Format 2 clipped a whole update as a run of floats is clipped now.
+                clip_run(&mut values, bound, &[0; 32]);
             }
             (
                 hex::decode(client["seed"].as_str().unwrap())
