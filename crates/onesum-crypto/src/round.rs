@@ -7,6 +7,7 @@ use crate::layout::Layout;
 use crate::prime::Prime;
 use crate::proof::compute_proof_size;
 use crate::sampling::sample_residues;
+use crate::words::WordLayout;
 
 /// The public parameters of one round. Every polynomial, envelope and proof is bound to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,19 @@ impl RoundParameters {
     /// The size of an encoded [`crate::Proof`] in bytes.
     pub fn proof_size(&self) -> usize {
         compute_proof_size(&self.layout, self.seed_count)
+    }
+
+    /// Bounds the bytes that a replica allocates for a batch, beside its request and its [`crate::SeedChecker`].
+    /// That assumes that it frees each encoded proof after its check. `tests/memory.rs` measures it.
+    pub fn estimate_batch_memory(&self, verifies_proofs: bool) -> usize {
+        let layout = &self.layout;
+        let common_bytes = 52 * layout.degree.coefficient_count() + 3 * self.proof_size();
+        // A proof's claim has an integer for each column, and for each entry of the word rows.
+        let word_count = WordLayout::new(layout).word_row_count() * layout.row_length;
+        match verifies_proofs {
+            true => common_bytes + 800_000 + 74 * layout.values_per_run + 17 * word_count,
+            false => common_bytes + 500_000 + 44 * layout.values_per_run,
+        }
     }
 
     /// The size in bytes of an envelope from a device.

@@ -1,7 +1,7 @@
-//! Divides one amount of memory among the running jobs, the seed checkers and the accumulators.
+//! Divides one amount of memory among the running jobs, the seed checkers, the accumulators and the state.
 //!
 //! Invariant: their sum exceeds [`MAX_TOTAL_BYTES`] only while one job runs alone, or until the jobs
-//! end that were running when the accumulators grew. See `journal/replica-throughput.md`.
+//! end that were running when the accumulators or the state grew. See `journal/replica-throughput.md`.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -13,6 +13,10 @@ pub(crate) const MAX_TOTAL_BYTES: usize = 30_000_000;
 /// Seed checkers that no job uses are evicted while all together exceed either of these.
 const MAX_CHECKER_BYTES: usize = 18_000_000;
 const MAX_CHECKER_COUNT: usize = 128;
+
+/// The copies of the replica's state while it adopts another: both states, their chains, the request, and the encodings
+/// that it seals. `journal/bugs/enclave-near-cap.md` has the measurements.
+const STATE_COPY_COUNT: usize = 10;
 
 /// The memory that a job needs while it runs.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +39,8 @@ pub(crate) struct Reservation {
 #[derive(Default)]
 pub(crate) struct MemoryBudget {
     pub accumulator_bytes: usize,
+    /// The size of the last sealed state.
+    pub sealed_bytes: usize,
     running_count: usize,
     running_bytes: usize,
     /// From the least to the most recently used.
@@ -81,7 +87,7 @@ impl MemoryBudget {
     }
 
     fn sum_other_bytes(&self) -> usize {
-        self.accumulator_bytes + self.running_bytes
+        self.accumulator_bytes + STATE_COPY_COUNT * self.sealed_bytes + self.running_bytes
     }
 
     fn evict_checkers(&mut self) {
@@ -141,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn a_shared_checker_counts_once_and_the_accumulators_count() {
+    fn a_shared_checker_counts_once_and_the_accumulators_and_the_state_count() {
         let mut budget = MemoryBudget::default();
         let round = build_job(2_000_000, 0, 0).checked_round.unwrap();
         let own_bytes = (MAX_TOTAL_BYTES - SeedChecker::get_memory_size(&round)) / 2;
@@ -149,7 +155,9 @@ mod tests {
         let reservation = budget.start_job(&job);
         assert!(budget.has_room(&job));
         assert!(!budget.has_room(&build_job(2_000_000, 1, own_bytes)));
-        budget.accumulator_bytes = MAX_TOTAL_BYTES;
+        budget.sealed_bytes = 1;
+        assert!(!budget.has_room(&job));
+        (budget.accumulator_bytes, budget.sealed_bytes) = (MAX_TOTAL_BYTES, 0);
         assert!(!budget.has_room(&job));
         budget.finish_job(reservation);
         assert!(budget.has_room(&job));

@@ -92,6 +92,11 @@ impl Workers {
         lock_mutex(&self.queue.state).budget.accumulator_bytes = accumulator_bytes;
     }
 
+    /// Leaves room in the budget for the copies of a state that has `sealed_bytes` when it is sealed.
+    pub(crate) fn set_sealed_bytes(&self, sealed_bytes: usize) {
+        lock_mutex(&self.queue.state).budget.sealed_bytes = sealed_bytes;
+    }
+
     /// Calls `operation` with the checker of `round`, which must be the running job's [`JobMemory::checked_round`].
     pub(crate) fn use_checker<T>(
         &self,

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::chain::check_replacement;
 use crate::codec::decode_or_convert;
 use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
+use crate::shared_chain::SharedChain;
 use crate::{
     Boundary, ChainError, DecodeError, Digest, Document, Hashable, Link, LinkChain, LinkKind,
     OWNER_THRESHOLD, Outcome, PolicyError, RoundNumber, SignedLink, SignedPolicy, Task,
@@ -285,7 +286,7 @@ impl Task {
             &task,
             &anchor.authorities.owner_keys,
         )?;
-        let mut link_count = 0;
+        let (shared_chain, mut link_count) = (SharedChain::from_links(links), 0);
         for epoch_links in
             links.chunk_by(|_, next| next.link.proposal.kind == LinkKind::RosterChange)
         {
@@ -295,7 +296,7 @@ impl Task {
             link_count += epoch_links.len();
             task = task.append_links(
                 task.describe_epoch(&epoch_links[0].link)?,
-                &links[..link_count],
+                shared_chain.to_prefix(link_count),
             );
         }
         Ok(task.with_policy(chain.policy()))

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalogue::TaskVersion;
 use crate::legacy::{self, SignedEpoch};
 use crate::reshape::{Shape, Versions};
+use crate::shared_chain::SharedChain;
 use crate::{
     Boundary, Digest, Epoch, EpochChain, EpochError, EpochKind, Hashable, LinkKind,
     MIN_MEMBER_COUNT, PublicKey, ReplicaSet, Roster, RoundNumber, SignedLink, SignedPolicy,
@@ -30,7 +31,7 @@ struct TaskData {
     /// What began this epoch, unless it is a trust file's.
     epoch: Option<Epoch>,
     /// The verified chain, up to the last link of this epoch.
-    chain: Arc<EpochChain>,
+    chain: SharedChain,
     /// `None` for the task of the trust file.
     creation: Option<Arc<Creation>>,
     /// The preceding epoch. Before the trust file's comes the version 1 task, if `first_round` is above 1.
@@ -74,7 +75,7 @@ impl Task {
             spec_digest: parameters.hash_spec(&layout),
             predecessor: predecessor.transpose()?,
             epoch: None,
-            chain: Arc::default(),
+            chain: SharedChain::default(),
             creation: None,
             spec: None,
             versions: Arc::default(),
@@ -97,19 +98,19 @@ impl Task {
         };
         let mut data = self.begin_epoch(epoch);
         data.digest = signed.epoch.digest();
-        data.chain = Arc::new(EpochChain::from_legacy_epochs(
+        data.chain = SharedChain::from_legacy_epochs(
             [self.0.chain.legacy_epochs(), std::slice::from_ref(signed)].concat(),
-        ));
+        );
         Self(Arc::new(data))
     }
 
     /// Returns the task at the end of `links`. They are verified, and those that this task lacks are of
     /// one epoch, which is the new `epoch` if there is one.
-    pub(crate) fn append_links(&self, epoch: Option<Epoch>, links: &[SignedLink]) -> Self {
+    pub(crate) fn append_links(&self, epoch: Option<Epoch>, links: SharedChain) -> Self {
         let mut data =
             epoch.map_or_else(|| TaskData::clone(&self.0), |epoch| self.begin_epoch(epoch));
         (data.version, data.digest) = (Version::V3, self.id().0);
-        data.chain = Arc::new(EpochChain::from_links(links.to_vec()));
+        data.chain = links;
         Self(Arc::new(data))
     }
 
@@ -150,7 +151,7 @@ impl Task {
             spec_digest,
             version: Version::V3,
             epoch: None,
-            chain: Arc::default(),
+            chain: SharedChain::default(),
             creation: Some(Arc::new(Creation {
                 definition: definition.clone(),
                 file_task,
@@ -178,7 +179,7 @@ impl Task {
                 Some(boundary) => task.begin_epoch(Epoch::from_boundary(link, &boundary)),
                 None => TaskData::clone(&task.0),
             };
-            data.chain = Arc::clone(&linked.0.chain);
+            data.chain = linked.0.chain.clone();
             task = Self(Arc::new(data));
         }
         Ok(task)
@@ -366,9 +367,8 @@ impl Task {
 
     /// Returns this task with the verified `policy`.
     pub(crate) fn with_policy(&self, policy: Option<&SignedPolicy>) -> Self {
-        let chain = self.to_chain().with_policy(policy.cloned());
         self.pass_versions_to(Self(Arc::new(TaskData {
-            chain: Arc::new(chain),
+            chain: self.0.chain.with_policy(policy),
             ..TaskData::clone(&self.to_original_task().0)
         })))
     }
@@ -403,7 +403,7 @@ impl Task {
 
     /// Returns the chain that leads from the trust file to this task.
     pub fn to_chain(&self) -> EpochChain {
-        EpochChain::clone(&self.0.chain)
+        self.0.chain.to_chain()
     }
 
     /// Returns the task that `round` belongs to: the latest whose `first_round` is not above it.
@@ -432,7 +432,7 @@ impl Task {
             return creation.file_task.clone();
         }
         Self(Arc::new(TaskData {
-            chain: Arc::default(),
+            chain: SharedChain::default(),
             ..TaskData::clone(&self.to_original_task().root().0)
         }))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_crypto::{CheckedSeeds, RoundParameters};
+use onesum_crypto::CheckedSeeds;
 use onesum_protocol::{
     BatchSigner, DESCRIPTOR_LOOKAHEAD, MAX_BATCH_SIZE, MemberView, ModelDigest, Round, RoundKey,
     RoundNumber, SeedOpener, TaskId, UploadView,
@@ -61,7 +61,7 @@ impl Replica {
         Refusal::check_count("uploads", uploads.len(), MAX_BATCH_SIZE)?;
         let parameters = holder.round.to_parameters();
         let memory = JobMemory {
-            own_bytes: estimate_batch_memory(&parameters, verifies_proofs),
+            own_bytes: parameters.estimate_batch_memory(verifies_proofs),
             checked_round: Some(parameters),
         };
         let link_digest = self.require_member()?.0.link_digest;
@@ -129,13 +129,4 @@ impl SeedHolder {
     fn open_seeds(&self, member: &MemberView) -> Option<CheckedSeeds> {
         (member.open_seeds(&self.round, self.replica_index, &self.round_key)).ok()
     }
-}
-
-/// Estimates the memory of a batch beside its request. `journal/replica-throughput.md` has the measurements.
-fn estimate_batch_memory(parameters: &RoundParameters, verifies_proofs: bool) -> usize {
-    let (column_bytes, proof_count) = if verifies_proofs { (90, 18) } else { (48, 2) };
-    let (layout, proof_size) = (parameters.layout(), parameters.proof_size());
-    let ring_bytes = 64 * layout.degree().coefficient_count();
-    (ring_bytes + column_bytes * layout.values_per_run() + 2 * proof_size)
-        .max(proof_count * proof_size)
 }

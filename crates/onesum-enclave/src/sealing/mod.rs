@@ -79,7 +79,9 @@ impl Sealer {
         let payload = SealedState::<CURRENT_VERSION>::attach_header(&plaintext);
         let ciphertext = (self.cipher.encrypt(&nonce.into(), payload))
             .expect("the state is far below the cipher's length limit");
-        SealedState::<CURRENT_VERSION> { nonce, ciphertext }.to_bytes()
+        drop(plaintext);
+        let sealed = SealedState::<CURRENT_VERSION> { nonce, ciphertext };
+        encode_exactly(&(SealedState::<CURRENT_VERSION>::HEADER, sealed))
     }
 
     /// Authenticates and decrypts a state of any release.

@@ -15,7 +15,7 @@ use onesum_enclave::message::{
 use onesum_protocol::testing::{Fixture, derive_seed, write_upload};
 use onesum_protocol::{
     CertifiedBatch, Device, Digest, Entry, MAX_BATCH_SIZE, MIN_MEMBER_COUNT, Member, MemberSet,
-    Round, RoundNumber, SigningKey, UploadPrefix, UploadView,
+    Round, SigningKey, UploadPrefix, UploadView,
 };
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::MemoryBatches;
@@ -60,10 +60,11 @@ impl Load {
     ) -> Self {
         let quorum = quorum.with_trust(fixture.trust.clone());
         let fetch_round = async |number| {
-            let announcement = quorum.fetch_announcement(RoundNumber(number)).await;
+            let announcement = quorum.fetch_announcement(number).await;
             announcement.unwrap().verify(&fixture.trust).unwrap()
         };
-        let rounds = [fetch_round(1).await, fetch_round(2).await];
+        let number = fixture.trust.task.parameters().first_round;
+        let rounds = [fetch_round(number).await, fetch_round(number.next()).await];
         let layout = rounds[0].task().layout();
         let table = CommitmentTable::get_shared(layout);
         let (values, scalars) = (vec![0; layout.dimension()], vec![0; layout.scalar_count()]);
