@@ -33,7 +33,7 @@ Current releases parse the list only as DER, so the PEM list of the first design
 The parent has no port. It watches a key outside the ledger's prefix, and verifies each chain from its own anchor. With one member down, each restart of another pauses the ledger, so `replace-host` revokes last.
 etcd does not check the list for a peer that it calls, so a thief who keeps a member's address still gets Raft messages.
 
-An aggregator learns the revocations from the ledger, and keeps them only in memory. So until its first read after a start, it would accept a revoked etcd member at a configured address.
+An aggregator learns the revocations from the ledger. It first kept them only in memory, so after a start it [accepted a revoked etcd member](bugs/restart-forgets-revocations.md) at a configured address.
 
 ## Joining
 

@@ -29,7 +29,7 @@ IMPOSTOR_URL = f"https://127.0.0.1:{IMPOSTOR_PORT}"
 
 
 @contextlib.contextmanager
-def run_impostor(pair_path):
+def run_impostor(pair_path, port=IMPOSTOR_PORT):
     """Serves with a stolen certificate. Yields a list with the request of each connection, or b"" for none."""
     context, requests = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
     context.load_cert_chain(pair_path)
@@ -42,7 +42,7 @@ def run_impostor(pair_path):
                     request = context.wrap_socket(connection, server_side=True).recv(4096)
                 requests.append(request)
 
-    with socket.create_server(("127.0.0.1", IMPOSTOR_PORT)) as listener:
+    with socket.create_server(("127.0.0.1", port)) as listener:
         threading.Thread(target=accept_connections, daemon=True).start()
         try:
             yield requests
@@ -123,6 +123,33 @@ def test_a_joined_node_follows_the_revocations_after_its_token(create_deployment
     # The token is older than the revocation, which the node learns from its first reply.
     assert join_past_impostor(deployment, token_path, pair_path)
     assert not join_past_impostor(deployment, token_path, pair_path)
+
+
+def is_port_free(port):
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        return True
+    return False
+
+
+def test_a_restarted_aggregator_sends_nothing_to_a_revoked_etcd_certificate(create_deployment):
+    deployment = create_deployment("--tls", backend="cluster").start_service()
+    pair_path, port = issue_certificate(deployment), urlsplit(deployment.get_url("etcd-0")).port
+    deployment.stop_nodes("aggregator-1")
+
+    def restart_at_impostor():
+        deployment.stop_nodes("aggregator-0", "etcd")
+        wait_until(lambda: is_port_free(port), "the end of the etcd process")
+        with run_impostor(pair_path, port) as requests:
+            deployment.start_nodes("aggregator-0")
+            wait_until(lambda: len(requests) > 2, "three connections to the impostor")
+        return b"".join(requests)
+
+    assert restart_at_impostor()
+    deployment.start_nodes("etcd")
+    deployment.wait_until_ready(0)
+    deployment.run("revoke-node", deployment.directory, "--certificate", pair_path)
+    wait_until(lambda: "stored a policy" in deployment.read_log("aggregator-0"), "its adoption")
+    assert not restart_at_impostor()
 
 
 def forge_token(token, directory):

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use onesum_policy::POLICY_PATH;
+use onesum_policy::{POLICY_PATH, PolicyGuard};
 use onesum_protocol::{Document, EpochChain, Trust};
 use onesum_quorum::QuorumError;
+use onesum_runtime::run_blocking;
 use onesum_storage::{ClusterMap, Ledger, LedgerConfig, StoreAddress};
 use onesum_transport::{build_client, format_error_chain};
 use url::Url;
@@ -103,13 +107,33 @@ impl ClusterAccess {
         Ok(Some(chain))
     }
 
-    /// Keeps adopting and delivering the policy of `ledger`. The servers verify it.
-    pub async fn redeliver_policy(&self, ledger: &dyn Ledger, trust: &Trust) -> Infallible {
+    /// Makes this node's connections refuse the certificates in the record at `path`. It must precede the first
+    /// of them, since the ledger itself may be what was revoked. A trust file that needs a migration has no policy.
+    pub fn open_policy_guard(&self, trust: &Trust, path: &Path) -> io::Result<Option<PolicyGuard>> {
+        let open =
+            |anchor| PolicyGuard::open(anchor, path.into(), self.internal_tls.revoked.clone());
+        trust.to_anchor().ok().map(open).transpose()
+    }
+
+    /// Keeps adopting the policy of `ledger`, storing it with `guard`, and delivering it. The servers verify it.
+    pub async fn redeliver_policy(
+        &self,
+        ledger: &dyn Ledger,
+        trust: &Trust,
+        guard: Option<PolicyGuard>,
+    ) -> Infallible {
+        let guard = guard.map(Arc::new);
         let inbox = self.open_policy_inbox().await.ok().flatten();
         let deliver = async || -> Result<BTreeMap<Url, String>> {
             let Some(chain) = self.adopt_tls_policy(ledger, trust).await? else {
                 return Ok(BTreeMap::new());
             };
+            let document = chain.to_bytes();
+            if let Some(guard) = guard.clone()
+                && let Err(error) = run_blocking(move || guard.apply_chain(&document)).await
+            {
+                tracing::warn!(%error, "cannot store the policy");
+            }
             let store_urls = read_map(ledger).await?.as_ref().map(list_store_urls);
             let failures = self
                 .deliver_policy(&chain, &store_urls.unwrap_or_default())

@@ -77,8 +77,16 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
     }
     let serving = serve_node(config, async |config, shutdown| {
         let routes = build_join_router(&config).await?;
+        let revocations_path = Path::new(layout::REVOCATIONS_FILE);
         anyhow::Ok(
-            onesum_aggregator::run_aggregator(config, host_share_bytes, routes, shutdown).await?,
+            onesum_aggregator::run_aggregator(
+                config,
+                host_share_bytes,
+                revocations_path,
+                routes,
+                shutdown,
+            )
+            .await?,
         )
     });
     runtime::block_on_threads(
