@@ -20,7 +20,7 @@ before the service depends on it. [The specification](../spec/decision-log.md) h
 Two remain open.
 
 - **A withheld roster change splits the devices.** The aggregator certifies a roster change and shows it to nobody. The log halts, and the owners recover without the change.
-  A device that is then shown the change refuses the recovered chain. `limit_a_withheld_roster_change_splits_the_devices_after_a_recovery` shows it. No round gets two outcomes.
+  A device that is then shown the change refuses the recovered chain. `a_withheld_roster_change_splits_no_devices_after_a_recovery` shows it. No round gets two outcomes.
   Refusing `SignLink` while a roster change is locked does not help: the holders of the lock may be the replicas that lost their disks, and otherwise it blocks the recovery.
   A recovery could name the roster proposals that it cancels, since the owners signed them. But then a former roster and its owners could undo their own removal.
 - **"Propose `Join` before other commands" lets one hostile replica stop an honest aggregator.** It offers a new key in every state. The aggregator must limit each index's joins.

@@ -269,6 +269,7 @@ mod tests {
             let handler = Arc::new(ConnectionHandler {
                 router: Router::new()
                     .route("/upload", put(receive_upload))
+                    .route("/refusal", put(async || StatusCode::SERVICE_UNAVAILABLE))
                     .route("/poll", get(wait_for_event))
                     .route("/download", get(async || vec![0u8; 1 << 20])),
                 acceptor: None,
@@ -392,6 +393,31 @@ mod tests {
         assert_eq!(
             earlier_count + count_replies(&mut polls, StatusCode::OK),
             1_400
+        );
+    }
+
+    /// Known issue: Each refused upload closes its connection, so its retry costs a TLS handshake. Near an aggregator's
+    /// CPU limit the retries can then displace the uploads, and intake stays low after an outage has ended.
+    /// Remedy: Keep half of the aggregators' CPU spare, or terminate TLS at a load balancer.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the retry needs a new connection")]
+    async fn a_refused_upload_is_retried_on_the_same_connection() {
+        let server = TestServer::new();
+        let send_twice = async |request: &[u8]| {
+            let mut connections = server.open_connections(1, request).await;
+            assert_eq!(
+                count_replies(&mut connections, StatusCode::SERVICE_UNAVAILABLE),
+                1
+            );
+            connections[0].0.write_all(request).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+            count_replies(&mut connections, StatusCode::SERVICE_UNAVAILABLE) == 1
+        };
+        assert!(send_twice(b"PUT /refusal HTTP/1.1\r\ncontent-length: 0\r\n\r\n").await);
+        let head = b"PUT /refusal HTTP/1.1\r\ncontent-length: 20000\r\n\r\n";
+        assert!(
+            send_twice(&[&head[..], &[0; 20_000]].concat()).await,
+            "known issue: the retry needs a new connection"
         );
     }
 

@@ -299,6 +299,15 @@ impl CommitQueue {
         }
     }
 
+    /// Replaces the body of the first upload that waits for its commit.
+    #[cfg(test)]
+    pub fn replace_decided_body(&self, body: Box<dyn StagedBody + Send>) {
+        match &mut self.decisions.lock()[0] {
+            Decision::Certified(certified) => certified.uploads[0].content.body = body,
+            Decision::Refused(_) => panic!("the first upload was refused"),
+        }
+    }
+
     pub(super) fn count_decided_uploads(&self) -> usize {
         (self.decisions.lock().iter().map(Decision::count_uploads)).sum()
     }

@@ -6,6 +6,7 @@ use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, TestNode, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+use super::tasks::{create_later_task, wait_for_task};
 use crate::ingest::MIN_WINDOW_SIZE;
 
 async fn fetch_upload_limit(node: &TestNode) -> usize {
@@ -80,4 +81,35 @@ async fn an_unready_node_with_a_full_window_reports_the_outage() {
     .await;
     let refusal = node.upload(refused).await;
     assert_eq!(get_code(refusal), Some(ErrorCode::Unavailable));
+}
+
+/// Known issue: Each task has its own admission window, although all share the aggregator and the replicas. So dozens of
+/// busy tasks are admitted far beyond capacity, and intake can collapse, with a zone's loss or without any fault.
+/// Remedy: Size the servers for the peak of all tasks together, or run fewer busy tasks in one deployment.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the tasks' admission windows multiply")]
+async fn further_tasks_do_not_raise_the_uploads_that_a_node_admits() {
+    let first = Cluster::new(100);
+    let node = first.start_node().await;
+    let mut runtimes = vec![node.state.upgrade().unwrap()];
+    let single_size = runtimes[0].admission.compute_window_size();
+    for name in ["a", "b", "c", "d", "e"] {
+        let task = create_later_task(&first, name, 100).await;
+        runtimes.push(wait_for_task(&node, &task).await.state.upgrade().unwrap());
+    }
+    // Each admitted upload is complete at once, and gets no verdict.
+    let (device_id, mut guards) = (first.enclave.fixture.derive_device(0).id(), Vec::new());
+    for runtime in &runtimes {
+        while runtime.admission.try_admit(device_id, 0).is_ok() && guards.len() <= 2 * single_size {
+            guards.push(
+                runtime
+                    .admission
+                    .track_verdict(first.settings.commit_interval),
+            );
+        }
+    }
+    assert!(
+        guards.len() <= 2 * single_size,
+        "known issue: the tasks' admission windows multiply"
+    );
 }

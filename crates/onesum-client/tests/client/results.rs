@@ -249,6 +249,35 @@ async fn a_silent_aggregator_does_not_delay_an_awaited_outcome() {
     }
 }
 
+/// Known issue: A client waits for a result at two aggregators. If both are lost, as with their zone, it sees the
+/// result up to 11 s late.
+/// Remedy: Put a load balancer in front of the aggregators.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the outcome was late")]
+async fn two_silent_aggregators_do_not_delay_an_awaited_outcome() {
+    let mut max_delay = Duration::ZERO;
+    for healthy_index in 0..NODE_COUNT {
+        let mock = Mock::new(PUBLISHED_DIMENSION);
+        let client = mock.build_client(NODE_COUNT);
+        for index in (0..NODE_COUNT).filter(|index| *index != healthy_index) {
+            mock.inject_always(format!("node{index} wait_ms").leak(), Fault::Hang);
+        }
+        let service = async {
+            sleep(Duration::from_secs(1)).await;
+            mock.publish_results();
+            Instant::now()
+        };
+        let (result, published_at) =
+            tokio::join!(client.fetch_result(ROUND, None, Wait::UntilFinal), service);
+        assert_eq!(result.unwrap().member_count(), 1_000);
+        max_delay = max_delay.max(published_at.elapsed());
+    }
+    assert!(
+        max_delay <= Duration::from_secs(5),
+        "known issue: the outcome was late by {max_delay:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_follower_skips_no_round() {
     let mock = build_mock();

@@ -129,6 +129,34 @@ fn other_commands_do_not_resample_a_selection_seed() {
     assert_eq!(direct, delayed);
 }
 
+/// Known issue: A hostile aggregator can choose among 4 selection seeds for each round, or 15 with six replicas, and
+/// among any number with one hostile replica. So it can favour a cohort with more of its own devices.
+/// Remedy: Lower `--selection-rate`, raise `--min-member-count`, or add [noise](docs/privacy.md).
+#[test]
+#[should_panic(expected = "known issue: the selection seed depends on the quorum")]
+fn every_quorum_of_shares_gives_the_same_selection_seed() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    let state = cluster.decide(&genesis, build_release(&genesis, 0, 0));
+    let request = Request::GetSeedShare {
+        task_id: get_task_id(0),
+        round: RoundNumber::FIRST,
+    };
+    let shares =
+        [0, 1, 2, 3].map(|index| cluster.get_process(index).request_vote(&request).unwrap());
+    let [first, second] = [&shares[..3], &shares[1..]].map(|shares| {
+        let outcome = Command::Outcome {
+            outcome: describe_outcome(&state, 0, 0).into(),
+            seed_shares: shares.to_vec(),
+        };
+        get_task(&cluster.clone().decide(&state, outcome), 0).descriptors[7]
+    });
+    assert_eq!(first.round, second.round);
+    assert_eq!(
+        first, second,
+        "known issue: the selection seed depends on the quorum"
+    );
+}
+
 #[test]
 fn seed_shares_are_given_and_accepted_only_for_the_released_round() {
     let (mut cluster, genesis) = Cluster::start(4);

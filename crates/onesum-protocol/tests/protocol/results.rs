@@ -261,3 +261,29 @@ fn min_member_count_raises_the_floor() {
         );
     }
 }
+
+/// Known issue: An audit cannot add up the members' commitments, since none is published. It trusts the replicas'
+/// totals, so replicas that collude with an aggregator can certify the sum of other updates.
+/// Remedy: Give the replicas separate hosts and administrators.
+#[test]
+#[should_panic(expected = "known issue: the audit accepts a sum that is not the members'")]
+fn an_audit_refuses_a_certified_sum_of_other_updates() {
+    let members = &PUBLISHED.members;
+    let audit = |outcome: Outcome, result: &[u8]| {
+        let outcome = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
+        let outcome = outcome.unwrap();
+        outcome.audit_members(&members.to_bytes())?;
+        outcome.verify_sum(result).map(|sum| sum.values().to_vec())
+    };
+    let true_sum = audit(PUBLISHED.outcome, &PUBLISHED.result).unwrap();
+    let device_index = list_selected(&ROUND).next().unwrap();
+    let other_update = FIXTURE.prepare(&ROUND, device_index, &[1; crate::scenario::DIMENSION]);
+    let previous_digest = PUBLISHED.outcome.previous_digest;
+    let (outcome, result) = FIXTURE.publish_sum(&ROUND, previous_digest, members, &[other_update]);
+    if let Ok(sum) = audit(outcome, &result) {
+        assert_eq!(
+            sum, true_sum,
+            "known issue: the audit accepts a sum that is not the members'"
+        );
+    }
+}

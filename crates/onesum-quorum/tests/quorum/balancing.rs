@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use onesum_enclave::message::{Call, Request};
 use onesum_protocol::{Document, Round, UploadPrefix};
-use onesum_quorum::testing::{ReplicaFault, TestReplicas, build_prefixes};
+use onesum_quorum::testing::{ReplicaFault, TestReplicas, build_prefixes, create_task};
 use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
@@ -301,6 +301,42 @@ async fn late_backlog_does_not_make_a_later_batch_late() {
 }
 
 /// Running replicas, and the one batch that every test repeats.
+/// Counts the calls that stalled replicas get while each of `task_count` tasks of one process certifies
+/// `batch_count` batches. It ends before the first hedge.
+async fn count_concurrent_calls(task_count: usize, batch_count: usize) -> usize {
+    let (enclave, quorum, _) = start_round().await;
+    let counts = CallCounts::default();
+    let links = counts.wrap_links(&enclave, Duration::from_secs(60));
+    let (first_client, mut tasks) = (connect_links(&enclave, links), Vec::new());
+    for index in 0..task_count {
+        let fixture = create_task(&quorum, &enclave.fixture, &index.to_string(), |_| ()).await;
+        let client = first_client.add_task(fixture.trust.clone());
+        let round = fetch_round(&client, ROUND).await;
+        tasks.push((client, build_prefixes(&fixture, &round, 0..1), round));
+    }
+    let batches = tasks.iter().flat_map(|(client, uploads, round)| {
+        (0..batch_count).map(move |_| client.certify_batch(round, uploads))
+    });
+    let result = timeout(Duration::from_millis(1), join_all(batches)).await;
+    assert!(result.is_err(), "no replica has answered");
+    counts.sent.load(Ordering::Relaxed)
+}
+
+/// Known issue: Each task has its own limit of batches at the replicas, which all tasks share. So dozens of busy tasks
+/// can queue there for tens of seconds, which delays receipts and results.
+/// Remedy: Give the replicas more CPU, or run fewer busy tasks in one deployment.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the tasks' batch limits multiply")]
+async fn the_same_batches_in_more_tasks_queue_no_more_at_the_replicas() {
+    let single_count = count_concurrent_calls(1, 256).await;
+    let spread_count = count_concurrent_calls(8, 32).await;
+    assert!(single_count > 0);
+    assert!(
+        spread_count <= 2 * single_count,
+        "known issue: the tasks' batch limits multiply: {spread_count} calls, and {single_count} for one task"
+    );
+}
+
 struct Load {
     enclave: TestReplicas,
     round: Round,
