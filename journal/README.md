@@ -52,6 +52,7 @@ Read these first. They explain most of the design.
 - [commitment](commitment.md): The commitment: a Ring-SIS hash, then Pedersen
 - [confinement](confinement.md): Keeping other nodes from a replica's secret
 - [connection-limit](connection-limit.md): Bounding connections without letting silent ones starve phones
+- [cross-certificates](cross-certificates.md): The order of cross certificates
 - [cryptography-review](cryptography-review.md): Cryptography review
 - [curve-arithmetic](curve-arithmetic.md): The verifier and the device without IFMA
 - [dead-urls](dead-urls.md): A dead URL in a device's list
@@ -80,6 +81,7 @@ Read these first. They explain most of the design.
 - [failure-domains](failure-domains.md): Declaring zones, and saying what a layout survives
 - [fault-testing](fault-testing.md): Fault testing
 - [faulty-device-isolation](faulty-device-isolation.md): Isolating faulty devices
+- [fencing-delayed-writes](fencing-delayed-writes.md): Fencing delayed writes, and trusting the replicas' evidence
 - [finalization-by-ranges](finalization-by-ranges.md): Adding checkpoints by ranges
 - [finalization-overlap](finalization-overlap.md): Fewer serial steps from the close to the outcome
 - [first-build-upgrade](first-build-upgrade.md): Upgrading from the first build of 0.4.0
@@ -106,6 +108,7 @@ Read these first. They explain most of the design.
 - [mask-prf](mask-prf.md): The mask: a Ring-LWR key-homomorphic PRF
 - [masked-addition](masked-addition.md): Adding uploads to the running sum
 - [migration-by-genesis](migration-by-genesis.md): Migration by a genesis
+- [migration-from-0-5](migration-from-0-5.md): Upgrading from 0.5.0 with open rounds
 - [migration-to-the-cluster-map](migration-to-the-cluster-map.md): Migrating to the cluster map
 - [migration](migration.md): Migrating a deployment of an earlier release
 - [mobile-binding](mobile-binding.md): The mobile binding
@@ -149,8 +152,10 @@ Read these first. They explain most of the design.
 - [revocation-versions](revocation-versions.md): A version for each revocation
 - [round-clock](round-clock.md): The round clock
 - [round-control](round-control.md): Round control
+- [round-duration-facts](round-duration-facts.md): Each cause of a round's duration has its own field
 - [round-grid](round-grid.md): Returning to the grid after an outage
 - [round-time](round-time.md): Where a full-size round's time goes
+- [rounding-error-under-adam](rounding-error-under-adam.md): The rounding error under Adam
 - [routine-check](routine-check.md): The routine check's sample
 - [scaling](scaling.md): Scaling on one host
 - [secrets-and-swap](secrets-and-swap.md): Keeping secrets out of swap
@@ -167,11 +172,13 @@ Read these first. They explain most of the design.
 - [small-rings](small-rings.md): A smaller ring for small tasks
 - [soak](soak.md): Flat resources in a soak
 - [spec-per-round](spec-per-round.md): A spec for each round
+- [specs-in-the-head](specs-in-the-head.md): A task's specs are part of its head
 - [stale-models](stale-models.md): Training on stale models
 - [stall-detection](stall-detection.md): Stall detection
 - [state-binding](state-binding.md): Telling a restored state from the current one
 - [storage-review](storage-review.md): Review of the storage layer and the aggregator
 - [system-tests](system-tests.md): The store and recovery scripts became system tests
+- [task-history](task-history.md): A task's facts only grow
 - [task-isolation](task-isolation.md): What a task costs, and how tasks share a cluster
 - [task-lifecycle](task-lifecycle.md): Creating and retiring tasks in service
 - [task-registry](task-registry.md): Several tasks in one aggregator process
@@ -183,6 +190,7 @@ Read these first. They explain most of the design.
 - [training-reports](training-reports.md): Standard errors, learning curves and the privacy of a run
 - [two-folds](two-folds.md): Two folds instead of four
 - [unbiased-clipping](unbiased-clipping.md): Clipping without bias
+- [unsigned-replies](unsigned-replies.md): When a client believes an unsigned reply
 - [validated-uploads](validated-uploads.md): The arithmetic of validated uploads
 - [validation-cost](validation-cost.md): What validation costs
 - [validation-in-the-service](validation-in-the-service.md): Validation in the aggregator

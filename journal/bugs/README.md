@@ -8,15 +8,19 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
 - [abort-remedy-names-no-task](abort-remedy-names-no-task.md): The remedy for lost checkpoints named no task
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
+- [accepted-reshape-stops-service](accepted-reshape-stops-service.md): An accepted reshape stopped the service
+- [adaptive-clip-norm-collapses](adaptive-clip-norm-collapses.md): Adaptive clipping drove the clip norm to zero
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
 - [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
 - [added-aggregator-extends-round](added-aggregator-extends-round.md): An added aggregator doubled an underfilled round
 - [added-aggregator-ignores-s3](added-aggregator-ignores-s3.md): An added aggregator signed receipts on other stores
+- [aggregator-activates-retired-binary](aggregator-activates-retired-binary.md): An aggregator could make the replicas run a retired binary
 - [aggregator-with-credential-adds-offset](aggregator-with-credential-adds-offset.md): A hostile aggregator with one credential adds an offset that verifies (open)
 - [announced-deadline-is-early](announced-deadline-is-early.md): `remaining_ms` stayed half a second short, and uploads started after it
 - [announced-deadline-moves-earlier](announced-deadline-moves-earlier.md): A round closed before an announced deadline
 - [app-upgrade-loses-padded-upload](app-upgrade-loses-padded-upload.md): An upgraded app could not read its stored upload
 - [archive-enlargement-stops-aggregators](archive-enlargement-stops-aggregators.md): The advice of `repair` stopped every aggregator
+- [archive-growth-loses-schema](archive-growth-loses-schema.md): After `configure --archive`, empty stores answered for the one with the data
 - [audit-believes-expiry](audit-believes-expiry.md): One unsigned `result_expired` made `audit` skip a round
 - [audit-skips-published-epoch](audit-skips-published-epoch.md): `audit` counted a published epoch as aborted
 - [backup-after-recovery-expires-results](backup-after-recovery-expires-results.md): A backup between `recover` and the start expired retained results
@@ -29,31 +33,45 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [backup-overwrites-migrated-revocations](backup-overwrites-migrated-revocations.md): The first backup after a migration dropped revocations
 - [backup-reports-expired-rounds-as-lost](backup-reports-expired-rounds-as-lost.md): After `migrate`, `backup` reported expired rounds as lost
 - [backup-reports-expiring-round-as-lost](backup-reports-expiring-round-as-lost.md): `backup` reported a round that expired during its copy as lost
+- [backup-skips-expired-results](backup-skips-expired-results.md): `backup` did not verify the results of which it had the only copy
+- [balancer-keeps-failing-aggregator](balancer-keeps-failing-aggregator.md): An idle task made the load balancer keep devices on a failing aggregator
 - [big-endian-bfloat16-is-misread](big-endian-bfloat16-is-misread.md): Python misread a big-endian bfloat16 array
+- [bucket-blocks-host-commands](bucket-blocks-host-commands.md): With a bucket, no separate host could move
 - [budget-option-resets-dishonest-share](budget-option-resets-dishonest-share.md): `--privacy-budget` weakened the stored budget
 - [budget-refuses-last-round](budget-refuses-last-round.md): A budget for N rounds admitted N - 1
 - [bulk-revoke-stops-intake](bulk-revoke-stops-intake.md): A long `revoke` stopped all intake
+- [bundle-lacks-policy-after-recovery](bundle-lacks-policy-after-recovery.md): After a recovery, a bundle called an authentic receipt "not authentic"
 - [bundle-path-deletes-directory](bundle-path-deletes-directory.md): A path through a missing directory deleted other files
 - [bundle-replacement](bundle-replacement.md): `result` could delete the old bundle or the working directory
 - [busy-cache-serves-stale-check-in](busy-cache-serves-stale-check-in.md): A newly started cache still served a stale check-in
+- [busy-task-holds-another-under-its-floor](busy-task-holds-another-under-its-floor.md): A busy task held another task at 998 members
 - [cache-blocks-fallback](cache-blocks-fallback.md): An unready origin behind a cache stopped check-ins and results
 - [cache-fallback-misses-round](cache-fallback-misses-round.md): With a cache's origin down, devices missed short rounds
 - [cache-serves-stale-check-in](cache-serves-stale-check-in.md): With a silent origin, the sample cache offered a round that had ended
 - [cache-serves-stale-pending](cache-serves-stale-pending.md): The sample cache called an outcome pending for a minute
+- [cached-outcome-wedges-trainer](cached-outcome-wedges-trainer.md): A cached outcome of a lost round stopped the trainer at every start
 - [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
+- [catch-up-spreads-forged-mark](catch-up-spreads-forged-mark.md): One lying replica aborted rounds once another host rebooted
+- [certificate-outside-node-is-not-reloaded](certificate-outside-node-is-not-reloaded.md): A certificate outside the node's directory was never reloaded
+- [chain-cap-halts-log](chain-cap-halts-log.md): The roster change that filled the chain halted every task
 - [check-in-overwrites-device-file](check-in-overwrites-device-file.md): `check-in --model` replaced the device file
+- [check-in-plans-with-later-spec](check-in-plans-with-later-spec.md): A pending reshape made devices with a reservation miss their round
 - [check-in-wait-ends-after-short-outage](check-in-wait-ends-after-short-outage.md): `check-in --wait --model` failed in a short outage at the download
 - [clients-take-all-descriptors](clients-take-all-descriptors.md): Clients took the descriptors of an aggregator's own calls
 - [clipping-erases-update](clipping-erases-update.md): Clipping turned a very large update into zeros
 - [close-before-ratchet](close-before-ratchet.md): Eight early closes stopped a task for good
+- [close-keeps-mistyped-duration](close-keeps-mistyped-duration.md): A round's mistyped duration passed to every later round
+- [close-shortens-planned-round](close-shortens-planned-round.md): `onesum close` moved later deadlines earlier if the trainer set durations
 - [colluding-members-reveal-update](colluding-members-reveal-update.md): Colluding members, or a model of its own, reveal a device's update (open)
 - [commands-ignore-directory-token](commands-ignore-directory-token.md): `backup` and `remove-store` trusted a missing mount
 - [commands-succeed-on-etcd-copy](commands-succeed-on-etcd-copy.md): `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (open)
 - [commands-succeed-on-unadopted-ledger](commands-succeed-on-unadopted-ledger.md): `close`, `abort` and `repair` succeeded on a ledger that was not the task's
 - [commands-succeed-without-replicas](commands-succeed-without-replicas.md): `close`, `abort` and `repair` succeed on an unadopted ledger while no replica answers (open)
 - [concurrent-backup-drops-revocation](concurrent-backup-drops-revocation.md): The slower of two backups removed the other's revocation
+- [configure-ignores-reshape-of-default](configure-ignores-reshape-of-default.md): `configure` ignored a reshape of `default`
 - [confinement-permits-metadata-changes](confinement-permits-metadata-changes.md): A confined node could change the metadata of files that it may only read
 - [confirm-ignores-ledger-version](confirm-ignores-ledger-version.md): `onesum confirm` ran on an unmigrated deployment
+- [confirm-leaves-replica-unconfirmed](confirm-leaves-replica-unconfirmed.md): After `onesum confirm`, one replica down kept most tasks from starting
 - [confirmation-ignores-receipt](confirmation-ignores-receipt.md): Devices with lost receipts confirmed a reverted disk
 - [copied-etcd-aborts-live-round](copied-etcd-aborts-live-round.md): An aggregator on a file copy of etcd aborted the live round
 - [copied-store-displaces-original](copied-store-displaces-original.md): A copy of a store's files displaced the original
@@ -61,10 +79,17 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [copy-displaces-added-store](copy-displaces-added-store.md): A copy displaced an added store
 - [current-client-fails-on-earlier-aggregator](current-client-fails-on-earlier-aggregator.md): A client could not upload to an earlier aggregator of the same release
 - [cut-leader-blocks-repair](cut-leader-blocks-repair.md): Nobody repaired a store that only the leader could not reach
+- [cut-off-aggregator-serves-old-catalogue](cut-off-aggregator-serves-old-catalogue.md): An aggregator without a ledger served its old catalogue
+- [damaged-blob-blocks-store-removal](damaged-blob-blocks-store-removal.md): One damaged blob kept `remove-store --accept-lost-results` from finishing
+- [damaged-old-record-fails-backups](damaged-old-record-fails-backups.md): One damaged, superseded task record failed every backup and restore
 - [dead-nameserver-fails-commands](dead-nameserver-fails-commands.md): A silent first nameserver still failed the operator's commands
 - [dead-nameserver-stops-service](dead-nameserver-stops-service.md): One silent nameserver stopped the service
+- [decode-sum-inflates-standard-errors](decode-sum-inflates-standard-errors.md): `decode_sum` inflated standard errors
 - [decoding-ignores-model-clip-norm](decoding-ignores-model-clip-norm.md): Decoding without the model gave a scaled mean
+- [default-precision-moves-untouched-weights](default-precision-moves-untouched-weights.md): The guide's defaults moved weights that no device had changed
 - [default-task-wraps-sum](default-task-wraps-sum.md): Accepted uploads wrapped the default task's sum
+- [delegate-raises-norm-bound](delegate-raises-norm-bound.md): A delegate could raise the first task's norm bound without limit
+- [device-ignores-policy-after-recovery](device-ignores-policy-after-recovery.md): After a recovery from a backup, devices never fetched the new policy
 - [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
 - [different-tensors-count-as-repeated](different-tensors-count-as-repeated.md): Two tensors that swapped their values counted as one update
 - [documents-disagree](documents-disagree.md): The documents contradicted each other and the code
@@ -84,6 +109,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [earlier-build-runs-after-migrate](earlier-build-runs-after-migrate.md): Aggregators of commit 650c5a4 ran on a migrated ledger
 - [earlier-epoch-snapshot-outranks-marks](earlier-epoch-snapshot-outranks-marks.md): A snapshot from before a recovery superseded the marks
 - [earlier-schema-is-refused](earlier-schema-is-refused.md): A schema of the first build of 0.3.0 no longer opened
+- [early-backup-omits-certificates](early-backup-omits-certificates.md): A backup after `activate` omitted certificates, and succeeded
 - [early-close-strands-devices](early-close-strands-devices.md): An early close stranded the devices of later rounds
 - [edited-directories-never-start](edited-directories-never-start.md): With directory stores, a list without the removed one never started
 - [edited-list-drops-live-store](edited-list-drops-live-store.md): An empty store in an edited list got a removed id
@@ -92,13 +118,18 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [empty-replica-on-same-host](empty-replica-on-same-host.md): A replica that lost its disk on its own host needed all three peers
 - [empty-revoke-blocks-restore](empty-revoke-blocks-restore.md): A `revoke` without ids counted as a lost command
 - [empty-store-displaces-archive](empty-store-displaces-archive.md): An empty store became the archive, and every result was called lost
+- [enclave-near-cap](enclave-near-cap.md): Large batches and a long chain aborted the enclave process
+- [enclave-rollback-installs-new-binary](enclave-rollback-installs-new-binary.md): The rollback of an enclave upgrade installed the new binary
 - [ended-first-task-blocks-repair](ended-first-task-blocks-repair.md): After the first task's end, a joined replica was repairing for good
+- [ended-task-forgets-expiry](ended-task-forgets-expiry.md): An ended task reported its expired results as lost
 - [enlarged-archive-blocks-restore](enlarged-archive-blocks-restore.md): An enlarged archive blocked the restore
+- [enrolment-client-ignores-policy](enrolment-client-ignores-policy.md): Enrolment accepted a retired authority and a revoked certificate
 - [error-without-problem-document](error-without-problem-document.md): Four replies broke the HTTP API's rules
 - [etcd-certificate-has-every-role](etcd-certificate-has-every-role.md): An etcd member's certificate opened replicas and stores
 - [etcd-copy-from-before-upgrade-aborts-round](etcd-copy-from-before-upgrade-aborts-round.md): A file copy of etcd from before the upgrade aborted the live round
 - [etcd-member-missed-restore](etcd-member-missed-restore.md): An etcd member that missed a restore served its old data
 - [etcd-rejects-secondary-addresses](etcd-rejects-secondary-addresses.md): Hosts with a secondary address never started
+- [evaluation-task-refuses-model](evaluation-task-refuses-model.md): An evaluation task cannot take a model of 2,000,000 floats
 - [expired-round-hides-saved-update](expired-round-hides-saved-update.md): A saved update got the verdict of an unsaved one after its round expired
 - [extended-round-keeps-quota](extended-round-keeps-quota.md): A round that a fault extended granted no reservations
 - [failed-backup-hides-missing-rounds](failed-backup-hides-missing-rounds.md): After a failed backup, `restore` reported rounds that the backup did not hold
@@ -107,7 +138,10 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [failed-take-over-removes-live-store](failed-take-over-removes-live-store.md): A failed take-over removed the live store for good
 - [failed-take-over-still-stops-intake](failed-take-over-still-stops-intake.md): A failed take-over still took the aggregators off their stores
 - [failed-take-over-stops-intake](failed-take-over-stops-intake.md): A failed take-over made every aggregator unready
+- [false-check-in-stops-phone-for-good](false-check-in-stops-phone-for-good.md): One false check-in stopped a phone's job for good
+- [false-rollback-after-growth](false-rollback-after-growth.md): Devices reported a rollback after a growth and a roster change
 - [first-round-migration-orphans-backup](first-round-migration-orphans-backup.md): A backup of 0.1.0 was refused after a migration in round 1
+- [flower-alters-frozen-tensors](flower-alters-frozen-tensors.md): Flower changed tensors that the schema lacks
 - [flower-example-count-metric-drops-update](flower-example-count-metric-drops-update.md): A metric named `num_examples` failed every Flower node
 - [flower-exit-reveals-failure](flower-exit-reveals-failure.md): `sys.exit` in training kept a node out of a round with noise
 - [flower-failures-outvote-mean](flower-failures-outvote-mean.md): Two failed nodes outvoted 1,000 members
@@ -140,14 +174,20 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [fork-two-rounds-ahead-replaces-witness](fork-two-rounds-ahead-replaces-witness.md): A fork that was two outcomes ahead replaced the witness
 - [forked-epoch-undoes-revocation](forked-epoch-undoes-revocation.md): A reinstatement in a fork undid a later revocation
 - [former-hosts-publish-twice](former-hosts-publish-twice.md): Replicas that returned to their former hosts published again
+- [fourth-delegation-blocks-retirement](fourth-delegation-blocks-retirement.md): A refused `delegate-enrolment` blocked itself and `--retire`
 - [frozen-list-keeps-wide-types](frozen-list-keeps-wide-types.md): A Flower list with a frozen tensor kept the widened types
+- [full-budget-hides-ended-task](full-budget-hides-ended-task.md): New tasks made an ended task's results unavailable
 - [full-disk-blocks-expiry](full-disk-blocks-expiry.md): After a restart on a full disk, a lower `retained_rounds` freed nothing
 - [full-disk-blocks-lower-retention](full-disk-blocks-lower-retention.md): On a full disk, `configure --retained-rounds` failed
 - [full-spill-disk-traps-devices](full-spill-disk-traps-devices.md): A node with a full spill disk stayed ready
 - [full-store-reports-healthy](full-store-reports-healthy.md): A store without room for a result raised no alert
+- [full-stores-use-up-round](full-stores-use-up-round.md): Full stores counted as healthy, and the round was used up
 - [gap-certificates-are-not-repaired](gap-certificates-are-not-repaired.md): Certificates in a gap were never repaired
 - [gap-file-survives-lost-outcome](gap-file-survives-lost-outcome.md): A stored gap survived `outcome_lost`
 - [gap-hides-published-round](gap-hides-published-round.md): An unsigned `round_in_gap` turned a published round into an abort
+- [granted-reservation-is-refused](granted-reservation-is-refused.md): A repeated reservation was refused after its grant
+- [growth-outage-uses-up-round](growth-outage-uses-up-round.md): After a growth to six, an outage of two replicas aborted rounds
+- [growth-oversizes-batches](growth-oversizes-batches.md): After `add-replicas`, full batches exceeded the replicas' request limit
 - [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
 - [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
 - [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
@@ -157,16 +197,22 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [hung-spill-disk-stays-ready](hung-spill-disk-stays-ready.md): A node with a hung spill disk stayed ready
 - [hung-store-directory-blocks-start](hung-store-directory-blocks-start.md): No aggregator started while one store's mount hung
 - [idle-node-ignores-unwritable-ledger](idle-node-ignores-unwritable-ledger.md): An idle node stayed ready while the ledger took no write
+- [idle-task-blocks-confirmation](idle-task-blocks-confirmation.md): An unconfirmed idle task stopped the results of a busy one
 - [idle-task-pages](idle-task-pages.md): An idle task paged the operator
 - [init-copy-publishes-twice](init-copy-publishes-twice.md): A copy of the output of `init` reused round numbers
 - [init-from-drops-edited-settings](init-from-drops-edited-settings.md): `init --from` took the round settings of the first `init`
 - [init-from-drops-models](init-from-drops-models.md): `has_models` was lost, or changed only in part
+- [init-from-drops-server-credentials](init-from-drops-server-credentials.md): `init --from` kept no credential of an enrolment server
+- [init-from-ignores-reshape](init-from-ignores-reshape.md): `init --from` reverted a reshaped task to its first options
 - [interrupted-follower-skips-round](interrupted-follower-skips-round.md): A signal made a Python follower skip a round
+- [interrupted-tls-rotation-cannot-be-repeated](interrupted-tls-rotation-cannot-be-repeated.md): An interrupted TLS rotation on one host could not be repeated
 - [invalid-url-key-gives-400](invalid-url-key-gives-400.md): A wrong URL key with `%ff` in the path got 400 instead of 404
 - [jitter-delays-retry-past-deadline](jitter-delays-retry-past-deadline.md): After an outage, devices that had been refused returned too late
 - [join-round-excludes-restored-device](join-round-excludes-restored-device.md): The documented loop never joined a round after a restore
 - [join-round-raises-on-conflict](join-round-raises-on-conflict.md): Both `join_round` samples raised `ConflictingUpdateError`
 - [join-round-raises-when-late](join-round-raises-when-late.md): The manual's device raised for a late update
+- [joined-aggregators-get-no-uploads](joined-aggregators-get-no-uploads.md): Without zones, HAProxy sent joined aggregators no uploads
+- [joined-node-trusts-retired-authority](joined-node-trusts-retired-authority.md): A joined aggregator kept trusting the retired TLS authority
 - [kotlin-freed-buffer](kotlin-freed-buffer.md): Kotlin: the collector freed a buffer during a native call
 - [kotlin-invalid-reply-count](kotlin-invalid-reply-count.md): One misrouted URL ended a mobile upload
 - [kotlin-overload-resends](kotlin-overload-resends.md): Each `overloaded` cost a phone a whole body, on the same route
@@ -180,14 +226,20 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [kotlin-stays-at-paused-aggregator](kotlin-stays-at-paused-aggregator.md): A phone stayed 90 s at a paused aggregator
 - [kotlin-upload-hangs](kotlin-upload-hangs.md): A mobile upload blocked without end on a silent aggregator
 - [lagging-node-hides-fork](lagging-node-hides-fork.md): A device uploaded to a fork whose announcement had no outcome
+- [lagging-reply-reports-rollback](lagging-reply-reports-rollback.md): An honest aggregator that lost its ledger was reported as rolled back
+- [late-restore-loses-results](late-restore-loses-results.md): A backup that was restored after the activation lost its results
 - [late-store-is-refused-after-recovery](late-store-is-refused-after-recovery.md): After a recovery on a new ledger, a store that started late was refused
 - [late-verification-is-not-witnessed](late-verification-is-not-witnessed.md): A round that was verified after its epoch had ended was not witnessed
 - [latency-step-blocks-node-with-slow-uploads](latency-step-blocks-node-with-slow-uploads.md): A rise in latency blocked a node for as long as its slow uploads lasted
 - [latency-step-limits-uploads](latency-step-limits-uploads.md): A rise in latency limited a node to 16 uploads for good
+- [later-backup-loses-retention](later-backup-loses-retention.md): A later backup kept the retention of an earlier one
 - [later-backup-loses-revocation](later-backup-loses-revocation.md): A refused backup made the restore of a later one lose a revocation
 - [ledger-of-another-ratchet](ledger-of-another-ratchet.md): A ledger of another ratchet refused every upload
+- [long-chain-blocks-recovery](long-chain-blocks-recovery.md): `onesum recover` failed at 70% of the chain's limit
 - [long-runs-are-stale](long-runs-are-stale.md): The long runs predate the code that they vouch for (open)
 - [lookup-calls-witnessed-round-aborted](lookup-calls-witnessed-round-aborted.md): A lookup called a witnessed round aborted
+- [loss-extends-past-longest-duration](loss-extends-past-longest-duration.md): A loss extended a round past its longest duration
+- [lost-aggregator-restarts-joined-nodes](lost-aggregator-restarts-joined-nodes.md): The loss of one permanent aggregator restarted every joined one
 - [lost-certificate-blocks-device](lost-certificate-blocks-device.md): One store's outage excluded each device that had witnessed a lost certificate
 - [lost-certificate-hides-published-rounds](lost-certificate-hides-published-rounds.md): One lost certificate made all later rounds count as aborted
 - [lost-checkpoint-blocks-rounds](lost-checkpoint-blocks-rounds.md): A checkpoint that every store had lost blocked all later rounds
@@ -197,6 +249,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [lost-only-store-blocks-removals](lost-only-store-blocks-removals.md): A failed removal of the only store blocked every later one
 - [lost-result-stays-retryable](lost-result-stays-retryable.md): A lost result answered "retry" without end
 - [lost-round-hides-lost-receipts](lost-round-hides-lost-receipts.md): A round that was marked as lost hid lost receipts
+- [lost-schema-is-not-reported](lost-schema-is-not-reported.md): A schema that was lost with the stores was neither reported nor replaceable
 - [lost-store-change-goes-unnoticed](lost-store-change-goes-unnoticed.md): A snapshot still undid a store's move
 - [lost-sum-ends-trainer](lost-sum-ends-trainer.md): A trainer could not pass a round whose sum was lost
 - [lost-task-keeps-its-name](lost-task-keeps-its-name.md): A task that a recovery had lost kept its name for ever
@@ -213,6 +266,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [migrate-ignores-key-prefix](migrate-ignores-key-prefix.md): `migrate` missed a ledger under another key prefix
 - [migrate-keeps-earlier-enclave](migrate-keeps-earlier-enclave.md): `migrate` said "up to date" while no replica could serve
 - [migrate-misses-released-round](migrate-misses-released-round.md): `migrate` missed a 0.1.0 ledger that was reverted with its stores
+- [migrated-reshape-blocks-check-ins](migrated-reshape-blocks-check-ins.md): A reshape of a migrated task locked out new clients
 - [migrated-revocations-are-unprotected](migrated-revocations-are-unprotected.md): `restore` silently lost revocations from before `migrate`
 - [migration-after-0-3-publishes-twice](migration-after-0-3-publishes-twice.md): A task that release 0.3 had migrated still got a second ratchet
 - [misrouted-url-ends-outage-wait](misrouted-url-ends-outage-wait.md): One stale URL turned an outage into a refusal in Python
@@ -220,10 +274,14 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [mixed-fleet-never-ends-wait](mixed-fleet-never-ends-wait.md): A mixed fleet did not end the wait after a reboot
 - [mobile-samples-fail](mobile-samples-fail.md): The documented iOS and Android steps broke the platforms' rules
 - [model-download-timeout](model-download-timeout.md): Model downloads waited in series
+- [move-host-ignores-zones](move-host-ignores-zones.md): `move-host --hosts` ignored zones
+- [move-host-waits-for-removed-store](move-host-waits-for-removed-store.md): `move-host` waited an hour for a removed store
 - [moved-directory-gets-removed-id](moved-directory-gets-removed-id.md): A moved directory stopped every aggregator
 - [moved-store-and-original-are-both-ready](moved-store-and-original-are-both-ready.md): Aggregators on a moved store and on its original were both ready
 - [moved-store-gets-removed-id](moved-store-gets-removed-id.md): A store that moved with its files stopped every aggregator
+- [named-task-submit-gives-up-early](named-task-submit-gives-up-early.md): `submit --round --task NAME` gave up after 15 s of an outage
 - [new-backup-trusts-lost-ledger](new-backup-trusts-lost-ledger.md): A backup into a new directory succeeded on a lost ledger
+- [new-client-cannot-fetch-grown-model](new-client-cannot-fetch-grown-model.md): A new client could not fetch the model of a task that had grown
 - [new-endpoints-drop-model-assignment](new-endpoints-drop-model-assignment.md): A snapshot at new endpoints lost a model assignment
 - [new-task-binds-bucket-of-earlier-release](new-task-binds-bucket-of-earlier-release.md): A new task bound the bucket of a running task of an earlier release
 - [new-task-binds-store-without-certificate](new-task-binds-store-without-certificate.md): A new task binds an earlier release's store that has no certificate of round 1 (open)
@@ -238,6 +296,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [old-snapshot-forgets-largest-retention](old-snapshot-forgets-largest-retention.md): An old snapshot forgot the largest retention
 - [old-snapshot-with-models-never-starts](old-snapshot-with-models-never-starts.md): After the restore of an old snapshot with many models, no aggregator started
 - [old-trust-file-is-summed](old-trust-file-is-summed.md): A device with an old trust file was told that it failed, and was summed
+- [one-aggregator-ends-audit](one-aggregator-ends-audit.md): One aggregator's `task_retired` ended an audit with success
 - [one-device-skews-weighted-mean](one-device-skews-weighted-mean.md): One device skews a mean whose typical weights are far below `max_weight` (open)
 - [one-line-trust-text-leaks-url-key](one-line-trust-text-leaks-url-key.md): An error quoted a trust file's text that had lost its line breaks
 - [one-path-names-two-directories](one-path-names-two-directories.md): One path named two directories
@@ -254,17 +313,32 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [overlapping-submit-reports-budget](overlapping-submit-reports-budget.md): The slower of two submissions reported the budget instead of the receipt
 - [overlapping-submit-reports-wrong-model](overlapping-submit-reports-wrong-model.md): An overlapping submission called a saved update unused
 - [overloaded-upload-outlasts-outage](overloaded-upload-outlasts-outage.md): An upload outlasted its `outage_timeout`
+- [oversized-result-gives-no-fraud-proof](oversized-result-gives-no-fraud-proof.md): The full check saved no fraud proof for an oversized wrong sum
 - [overtaken-witness](overtaken-witness.md): A witness of a fork was ignored once the copy was past its round
+- [partial-permit-stalls-rounds](partial-permit-stalls-rounds.md): A roster change with one permit stopped all outcomes
+- [paused-aggregator-commits-orphaned-batch](paused-aggregator-commits-orphaned-batch.md): A delayed commit added members whose seeds only one replica held
 - [paused-sqlite-commit-stalls-all](paused-sqlite-commit-stalls-all.md): A process that was paused in a SQLite commit stopped all others
 - [paused-submit-reports-rollback](paused-submit-reports-rollback.md): A paused `submit` reported a rollback of a healthy service
+- [pending-predecessor-hangs-check](pending-predecessor-hangs-check.md): Without `--wait`, a check could wait forever
+- [pending-reshape-delays-confirmation](pending-reshape-delays-confirmation.md): After a reboot, results waited for a floor that was not in force
 - [permanent-halt-is-not-named](permanent-halt-is-not-named.md): A halt that needed `recover` showed only as unavailable replicas
 - [permit-hides-delegated-keys](permit-hides-delegated-keys.md): `permit` did not show the enrolment servers' keys
 - [phone-doubles-retry-after](phone-doubles-retry-after.md): A phone could wait twice `Retry-After`
+- [phone-drops-unchecked-receipt](phone-drops-unchecked-receipt.md): A phone's job deleted an unchecked receipt, and reported nothing
+- [phone-keeps-dropped-reshape](phone-keeps-dropped-reshape.md): A phone never recovered from a reshape that a recovery had dropped
+- [phone-repeats-request-for-chain](phone-repeats-request-for-chain.md): One reply made a phone request the chain without end
+- [phone-reports-false-check-failure](phone-reports-false-check-failure.md): A phone reported `CheckFailed` for a correct round
+- [pickled-client-needs-network](pickled-client-needs-network.md): Unpickling a created task's client needed the network
+- [planned-duration-applies-late](planned-duration-applies-late.md): A round announced the task's duration although its model had a shorter one
+- [power-loss-empties-node-files](power-loss-empties-node-files.md): A power loss during a command emptied node files
 - [power-loss-stalls-flower-run](power-loss-stalls-flower-run.md): A power loss stalled a Flower run until an operator confirmed
 - [power-loss-stalls-live-fleet](power-loss-stalls-live-fleet.md): A power loss left results waiting for an operator
 - [power-loss-stalls-waiting-devices](power-loss-stalls-waiting-devices.md): A power loss stalled a fleet that followed the Python manual
 - [prepared-again-is-reported-unsaved](prepared-again-is-reported-unsaved.md): `upload` called a summed update "not saved"
+- [privacy-report-omits-published-rounds](privacy-report-omits-published-rounds.md): The privacy report omitted a stopped trainer's last rounds
+- [privacy-report-overstates-separation](privacy-report-overstates-separation.md): The privacy report counted a recovery's gap as separation
 - [proxy-refusal-uses-up-update](proxy-refusal-uses-up-update.md): A proxy's refusal used up an update
+- [prune-cannot-free-full-backup-disk](prune-cannot-free-full-backup-disk.md): `backup --prune` could not free a full backup disk
 - [prune-deletes-retained-results](prune-deletes-retained-results.md): `backup --prune` deleted retained results after a short outage
 - [public-certificate-procedure](public-certificate-procedure.md): The procedure for a public certificate stopped intake
 - [python-join-round-excludes-restored-device](python-join-round-excludes-restored-device.md): `join_round` of the Python manual never joined a round after a restore
@@ -275,23 +349,34 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [ratchet-alert-is-blind-at-start](ratchet-alert-is-blind-at-start.md): A healthy first start exported the ratchet
 - [read-only-store-revives-expired-results](read-only-store-revives-expired-results.md): A read-only store brought every expired result back to the others
 - [reboot-during-a-decision](reboot-during-a-decision.md): Replicas whose hosts had just rebooted could decide a round
+- [reboot-wait-multiplies-round](reboot-wait-multiplies-round.md): One restart made the wait after a reboot lengthen a round exponentially
 - [reboot-wait-starves-check-in](reboot-wait-starves-check-in.md): The wait after a reboot starved devices that check in
+- [rebuild-cannot-be-repeated](rebuild-cannot-be-repeated.md): An interrupted `recover --backup` could not be repeated
+- [rebuild-formats-removed-store](rebuild-formats-removed-store.md): `recover --backup` failed once a store had been removed
+- [receipts-after-all-stores-lost](receipts-after-all-stores-lost.md): A round that could not be published went on signing receipts
 - [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (open)
 - [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch
 - [recover-as-root-breaks-etcd](recover-as-root-breaks-etcd.md): After `recover` as root, etcd crashed at each start
 - [recover-as-root-breaks-sqlite](recover-as-root-breaks-sqlite.md): `recover` as root created a ledger that no aggregator could write
 - [recover-drops-revocation](recover-drops-revocation.md): A recovery dropped a revocation that all replicas recorded
 - [recover-fails-on-stopped-replicas](recover-fails-on-stopped-replicas.md): On one host, `recover` failed if it could not start or reach the stopped replicas
+- [recover-force-asks-repeat](recover-force-asks-repeat.md): `recover --force` stopped a running deployment and then failed
 - [recover-ignores-key-prefix](recover-ignores-key-prefix.md): `recover` succeeded on an unused etcd prefix
 - [recover-takes-extended-duration](recover-takes-extended-duration.md): A recovery took its round duration from an extended round
 - [recover-uses-initial-duration](recover-uses-initial-duration.md): The first round of a recovery had the duration from `init`
 - [recover-voids-live-round](recover-voids-live-round.md): `recover` voided a healthy round when it could not reach the aggregators
 - [recovered-task-refuses-trainer](recovered-task-refuses-trainer.md): In a recovered task, a restart without etcd ended the trainer
+- [recovery-deletes-retired-results](recovery-deletes-retired-results.md): A recovery deleted the results of the retired first task
+- [recovery-discards-trained-rows](recovery-discards-trained-rows.md): A recovery that dropped a reshape made the trainer discard its trained rows
+- [recovery-disowns-surviving-results](recovery-disowns-surviving-results.md): A recovery disowned the results on a surviving store
 - [recovery-drops-store-and-retention-marks](recovery-drops-store-and-retention-marks.md): A recovery hid that a snapshot had lost a change of the stores, or a retention
+- [recovery-drops-task-changes](recovery-drops-task-changes.md): A recovery revived a retired task and lowered a raised floor
 - [recovery-hides-fork](recovery-hides-fork.md): A recovery hid a second outcome from the device that had seen the first
 - [recovery-hides-revocation-of-retired-key](recovery-hides-revocation-of-retired-key.md): A retired key and a recovery hid a lost revocation
 - [recovery-omits-unstartable-replicas](recovery-omits-unstartable-replicas.md): A recovery loses the last certificate if no stopped replica can start (open)
+- [recovery-overtakes-trainer-schedule](recovery-overtakes-trainer-schedule.md): A recovery between two requests stopped the trainer
 - [recovery-refuses-added-store](recovery-refuses-added-store.md): After a recovery on an older ledger, the task refused its own added store
+- [recovery-strands-new-replica](recovery-strands-new-replica.md): `replace-replica` could not be repeated after a recovery
 - [recovery-takes-slow-replicas-for-stopped](recovery-takes-slow-replicas-for-stopped.md): `recover` took slow replicas for stopped ones
 - [refusal-stalls-earlier-replicas](refusal-stalls-earlier-replicas.md): One invalid upload stopped all receipts if the replicas were of 0.3
 - [remounted-disk-stays-denied](remounted-disk-stays-denied.md): A store stayed unusable after its disk returned
@@ -303,26 +388,46 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [removed-aggregator-supplies-settings](removed-aggregator-supplies-settings.md): `add-aggregator` and `init --from` copied a removed aggregator's settings
 - [removed-assertions](removed-assertions.md): Two changes removed checks instead of keeping them
 - [renamed-state-publishes-twice](renamed-state-publishes-twice.md): A state directory that was renamed back gave a second sum
+- [repair-approves-corrupt-checkpoint](repair-approves-corrupt-checkpoint.md): `repair` approved the replacement of a checkpoint's only intact copy
 - [repair-approves-replacement-during-drain](repair-approves-replacement-during-drain.md): After an interrupted `remove-store`, `repair` approved a harmful replacement
 - [repair-approves-replacing-only-archive](repair-approves-replacing-only-archive.md): `repair` approved the replacement of the only archive store
 - [repair-checks-removed-store](repair-checks-removed-store.md): `repair` checked a removed store instead of its replacement
+- [repair-ignores-lost-results](repair-ignores-lost-results.md): `repair` succeeded although retained results had no copy
 - [repair-succeeds-with-empty-store](repair-succeeds-with-empty-store.md): `repair` succeeded while a store was almost empty
 - [repair-trusts-lost-ledger](repair-trusts-lost-ledger.md): `repair` on a lost ledger skipped certificates
 - [repeated-assignment-is-refused](repeated-assignment-is-refused.md): A repeated model assignment was refused although it had taken effect
 - [repeated-enrolment-sums-update-twice](repeated-enrolment-sums-update-twice.md): A second enrolment put one update into a sum twice
 - [repeated-migration-publishes-twice](repeated-migration-publishes-twice.md): A second migration permitted a second ratchet
 - [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
+- [repeated-replace-host-evicts-member](repeated-replace-host-evicts-member.md): A repeated `replace-host --address` evicted the new etcd member
 - [repeated-replica-url-counts-twice](repeated-replica-url-counts-twice.md): A replica that was listed twice counted twice
 - [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
+- [repeated-roster-change-is-not-recorded](repeated-roster-change-is-not-recorded.md): A repeated roster change was missing from the authority's directory
 - [repeated-update-skips-restart](repeated-update-skips-restart.md): A repeated update of addresses restarted no aggregator
+- [replace-host-keeps-mistyped-address](replace-host-keeps-mistyped-address.md): A wrong `--address` of `replace-host` could not be corrected
+- [replace-host-replaces-bucket](replace-host-replaces-bucket.md): `replace-host` replaced the only bucket by an empty store server
 - [replaced-directory-stays-unwritable](replaced-directory-stays-unwritable.md): A replaced blob directory stayed unwritable
+- [replaced-replica-cannot-run-in-pod](replaced-replica-cannot-run-in-pod.md): A replaced replica could not run under the Kubernetes manifests
 - [replaced-spill-disk-stays-unready](replaced-spill-disk-stays-unready.md): A node stayed unready after its broken spill disk was replaced
 - [replaced-values-report-saved](replaced-values-report-saved.md): A rerun from stored values did not learn that zero was sent
 - [replica-pause-shrinks-window](replica-pause-shrinks-window.md): A pause of the replicas shrank the admission window to its minimum
+- [replica-up-ignores-created-tasks](replica-up-ignores-created-tasks.md): A joined replica showed as healthy while created tasks lacked their seeds
+- [rerun-after-reshape-loses-receipt](rerun-after-reshape-loses-receipt.md): After a reshape, a repeated `onesum submit` recovered no receipt
+- [rerun-after-retirement-loses-receipt](rerun-after-retirement-loses-receipt.md): `submit` recovered no receipt once the task was retired
 - [reservation-expires-before-retry-after](reservation-expires-before-retry-after.md): A device that obeyed `Retry-After` never got its reserved slot
+- [reserved-phones-miss-round](reserved-phones-miss-round.md): On-time phones with reservations missed their round in a partial partition
+- [reshape-dimension-error](reshape-dimension-error.md): A valid update got a dimension error after a reshape
+- [reshape-lowers-noise-below-delegate-limit](reshape-lowers-noise-below-delegate-limit.md): A reshape lowered the noise below the delegate's limit
+- [reshape-of-default-ignores-trainer](reshape-of-default-ignores-trainer.md): The first reshape of `default` accepted and ignored a trainer change
+- [restart-aborts-reshaped-round](restart-aborts-reshaped-round.md): An aggregator's restart aborted a round of a reshaped task
+- [restart-forgets-revocations](restart-forgets-revocations.md): A restarted aggregator accepted a revoked etcd certificate
+- [restart-swaps-tensor-means](restart-swaps-tensor-means.md): A restarted trainer added each mean to the wrong tensor
+- [restore-accepts-backup-without-task](restore-accepts-backup-without-task.md): `restore` succeeded on a backup that lacked a created task's files
 - [restore-accepts-incomplete-backup](restore-accepts-incomplete-backup.md): `restore` reported rounds that the backup lacked
 - [restore-advises-second-recovery](restore-advises-second-recovery.md): `restore` after `recover` advised another `recover`
 - [restore-after-raise-calls-expired-rounds-lost](restore-after-raise-calls-expired-rounds-lost.md): After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (open)
+- [restore-breaks-reshaped-task](restore-breaks-reshaped-task.md): A restore broke a reshaped task, `task list` and `recover`
+- [restore-denies-published-round](restore-denies-published-round.md): After a restore, the service denied a round that it had published
 - [restore-fails-with-many-models](restore-fails-with-many-models.md): A ledger with 63 or more assigned models could not be restored
 - [restore-forgets-budget](restore-forgets-budget.md): A restored device spent its privacy budget again
 - [restore-ignores-store-changes-after-edit](restore-ignores-store-changes-after-edit.md): After an edit of `stores`, `restore` ignored the added and removed stores
@@ -341,34 +446,50 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
 - [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file
 - [result-download-timeout](result-download-timeout.md): Downloads of results had no storage timeout
+- [result-replaces-foreign-directory](result-replaces-foreign-directory.md): `onesum result` replaced an unrelated `bundle.json`
 - [result-withholds-witness](result-withholds-witness.md): `result --device` detected a fork and told no aggregator
 - [resumed-task-pages](resumed-task-pages.md): A task paged when its model arrived after a pause
+- [retire-keeps-active-receipt-key](retire-keeps-active-receipt-key.md): `rotate-receipt-key --retire` reported success and retired nothing
 - [retired-key-hides-migrated-restore](retired-key-hides-migrated-restore.md): A retired key hid a restore from before the migration
 - [retired-key-hides-restore](retired-key-hides-restore.md): Retiring a receipt key hid a restore of the ledger
 - [retired-receipt-key-stays-ready](retired-receipt-key-stays-ready.md): An aggregator with a retired receipt key stayed ready
+- [retired-task-refunds-no-budget](retired-task-refunds-no-budget.md): A retired task's last round was never refunded
+- [retirement-crashes-aggregator](retirement-crashes-aggregator.md): An aggregator exited at a retirement, on an intact ledger
+- [retirement-strands-last-sums](retirement-strands-last-sums.md): A trainer could not apply a retired task's last sums
 - [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
 - [reverted-replica-keeps-old-watermark](reverted-replica-keeps-old-watermark.md): A reverted replica kept an old watermark after its peers confirmed it
+- [reverted-replicas-do-not-halt](reverted-replicas-do-not-halt.md): A test's revert of the replicas was undone by a call in flight
 - [revocation-count-hides-lost-revocation](revocation-count-hides-lost-revocation.md): Two sets of revoke commands had one count
 - [revocation-is-late](revocation-is-late.md): Revoked devices got receipts for over 10 s
+- [revocation-misses-migrated-certificate](revocation-misses-migrated-certificate.md): `revoke-node` missed a migrated node's earlier certificate
 - [revocation-waits-for-revoked-member](revocation-waits-for-revoked-member.md): `revoke-node` waited for the etcd member that it had revoked
 - [revoke-pipe-fails-as-another-user](revoke-pipe-fails-as-another-user.md): `revoke --file -` failed as another user
+- [revoked-aggregator-fetches-new-receipt-key](revoked-aggregator-fetches-new-receipt-key.md): A revoked aggregator's files got the new receipt key
 - [revoked-update-is-summed](revoked-update-is-summed.md): An update that was refused as revoked was in the sum
 - [rewritten-key-hides-revert](rewritten-key-hides-revert.md): A rewritten platform key hid a reverted disk
 - [rolling-upgrade-stops-old-aggregators](rolling-upgrade-stops-old-aggregators.md): The first upgraded aggregator stopped all others
+- [roster-change-drops-recovery-permit](roster-change-drops-recovery-permit.md): A roster change overwrote an absent replica's recovery permit
 - [rotation-hides-restore](rotation-hides-restore.md): A host that missed a key rotation dropped a receipted update
+- [rotation-keeps-stolen-tls-key](rotation-keeps-stolen-tls-key.md): A whole TLS rotation could keep the stolen key
 - [rotation-writes-unmigrated-directory](rotation-writes-unmigrated-directory.md): `rotate-receipt-key` wrote to an unmigrated deployment
+- [round-closes-inside-reserved-window](round-closes-inside-reserved-window.md): A round closed inside a granted upload window
 - [running-finalizer-skips-reboot-wait](running-finalizer-skips-reboot-wait.md): A running finalizer skipped the wait after a reboot
 - [same-tensors-twice](same-tensors-twice.md): Equal tensors joined a second round or task
 - [scrub-revives-expired-results](scrub-revives-expired-results.md): `repair --scrub` brought expired results back
 - [sealed-round-skips-reboot-wait](sealed-round-skips-reboot-wait.md): A sealed round skipped the wait after a reboot
 - [second-recovery-reuses-rounds](second-recovery-reuses-rounds.md): Two recoveries from one copy used the same round numbers
 - [second-recovery-undoes-revocation](second-recovery-undoes-revocation.md): After two recoveries, an earlier `revoke --undo` cancelled a later revocation
+- [second-reshape-wedges-trainer](second-reshape-wedges-trainer.md): A second reshape stopped the trainer for good
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
+- [second-tls-rotation-cuts-off-balancer](second-tls-rotation-cuts-off-balancer.md): A second TLS rotation cut off both load balancers
+- [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
 - [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
 - [server-wheel-builds-test-enclave](server-wheel-builds-test-enclave.md): The package onesum-server could not be installed
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
+- [shipped-cache-lacks-catalogue](shipped-cache-lacks-catalogue.md): The shipped cache refused the catalogue and every schema
 - [short-missing-mount-aborts-round](short-missing-mount-aborts-round.md): A mount that was missing between two checks caused the automatic abort
 - [side-by-side-drops-revocations](side-by-side-drops-revocations.md): The side-by-side upgrade dropped every revocation
+- [silent-cache-costs-phone-its-round](silent-cache-costs-phone-its-round.md): A silent cache made a phone discard its trained update
 - [silent-cache-makes-phone-miss-round](silent-cache-makes-phone-miss-round.md): A silent cache cost a phone two minutes for each transfer, and so its round
 - [silent-store-stalls-restore](silent-store-stalls-restore.md): With one silent store, `restore` took 3 s for every four blobs
 - [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
@@ -378,12 +499,15 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
 - [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
 - [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
+- [small-norm-bound-biases-clipping](small-norm-bound-biases-clipping.md): A small norm bound changed the direction of a clipped update
 - [snapshot-drill-uses-live-bucket](snapshot-drill-uses-live-bucket.md): A drill from an etcd snapshot used the live bucket
 - [snapshot-lets-empty-store-displace-archive](snapshot-lets-empty-store-displace-archive.md): On an old snapshot, an empty store still displaced the archive
 - [snapshot-publishes-twice](snapshot-publishes-twice.md): A reverted disk snapshot gave a second sum
 - [snapshot-undoes-store-move](snapshot-undoes-store-move.md): A snapshot undid `add-store` and `remove-store`
 - [spent-privacy-ignores-exact-rounds](spent-privacy-ignores-exact-rounds.md): A device reported perfect privacy after a round without noise
 - [sqlite-snapshot-is-shadowed](sqlite-snapshot-is-shadowed.md): The documented SQLite restore adopted an empty ledger
+- [stale-aggregator-aborts-reshaped-round](stale-aggregator-aborts-reshaped-round.md): A reconnecting aggregator aborted a round of a reshaped task
+- [stale-aggregator-signs-void-batch](stale-aggregator-signs-void-batch.md): A reconnecting aggregator signed a receipt after `round_full`
 - [stale-disk-marker-aborts-round](stale-disk-marker-aborts-round.md): A node that missed a disk change counted checkpoints on the mount point
 - [stale-empty-ledger-status](stale-empty-ledger-status.md): `recover --backup` was refused for the ledger that it had just restored
 - [stale-reinstatement-undoes-revocation](stale-reinstatement-undoes-revocation.md): An earlier `revoke --undo` cancelled a later revocation
@@ -395,6 +519,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [store-moved-back-cannot-be-replaced](store-moved-back-cannot-be-replaced.md): A store that once had a second name is refused after the replacement of its disk (open)
 - [stored-values-join-second-round](stored-values-join-second-round.md): An encoded update's stored values joined a second round
 - [submit-ends-with-outcome-lost](submit-ends-with-outcome-lost.md): A simulated submission ended with `outcome_lost`
+- [superseded-aggregator-destroys-round](superseded-aggregator-destroys-round.md): An aggregator of a replaced ledger destroyed the open round
 - [superseded-replica-counts-for-receipt](superseded-replica-counts-for-receipt.md): A superseded process counted for a receipt
 - [suspects-waits-for-paused-aggregator](suspects-waits-for-paused-aggregator.md): `suspects` took minutes beside a paused aggregator
 - [swift-does-not-compile](swift-does-not-compile.md): The Swift binding did not compile
@@ -403,7 +528,11 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [take-over-blocks-add-store](take-over-blocks-add-store.md): After a take-over, every `add-store` failed
 - [take-over-ignores-listed-directory](take-over-ignores-listed-directory.md): A take-over still ignored a listed directory
 - [take-over-ignores-listed-store](take-over-ignores-listed-store.md): A take-over ignored the listed bucket, and a published round was lost
+- [task-end-fails-backup](task-end-fails-backup.md): A task that ended during `backup` was left out, with advice to recover
 - [temporary-files-keep-keys](temporary-files-keep-keys.md): Killed commands left private keys in temporary files
+- [trainer-never-leaves-dead-cache](trainer-never-leaves-dead-cache.md): A trainer with a long `retry_timeout` never fell back from a dead cache
+- [trainer-restart-fails-in-outage](trainer-restart-fails-in-outage.md): A named task's trainer exited if it started during an outage
+- [trainer-waits-forever-for-reshape](trainer-waits-forever-for-reshape.md): A new trainer waited forever on an idle, reshaped task
 - [transfer-key-outlives-import](transfer-key-outlives-import.md): A replica's memory opened a recorded export of an erased link
 - [trial-reports-mislead](trial-reports-mislead.md): Three reports misled a trainer, and a simulation lacked `fetch_schema`
 - [trust-file-error-leaks-url-key](trust-file-error-leaks-url-key.md): A syntax error quoted the URL key
@@ -414,16 +543,20 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [two-replacements-release-twice](two-replacements-release-twice.md): Two replacements at once allowed two decisions
 - [two-stores-on-one-host-lose-round](two-stores-on-one-host-lose-round.md): Two stores on one host lost a round with that host
 - [unadopted-ledger-calls-expired-result-lost](unadopted-ledger-calls-expired-result-lost.md): An aggregator on an unadopted snapshot called an expired result lost
+- [unbacked-task-loses-receipts](unbacked-task-loses-receipts.md): The receipts of a lost task got no public abort
 - [unbound-store-blocks-first-build-upgrade](unbound-store-blocks-first-build-upgrade.md): After an upgrade from 1004ca0, no aggregator started if one store had been down
 - [unknown-spec-hides-error](unknown-spec-hides-error.md): A reshape hid the real error of a submission
 - [unmounted-spill-disk-restarts-node](unmounted-spill-disk-restarts-node.md): With the default spill directory, a node restarted at the unmount
 - [unreachable-store-aborts-published-round](unreachable-store-aborts-published-round.md): An unreachable store turned a published round into an abort
+- [unreadable-blob-stops-backup](unreadable-blob-stops-backup.md): One unreadable blob ended `backup` or `restore` for every task
 - [unreadable-file-hides-certificate](unreadable-file-hides-certificate.md): One unreadable file hid a round's intact certificate
 - [unready-node-denies-published-model](unready-node-denies-published-model.md): A node on an empty ledger denied a published model
 - [unready-supervisor-skips-maintenance](unready-supervisor-skips-maintenance.md): `onesum up` started no added node until its host was ready
 - [unstable-tests](unstable-tests.md): Unstable tests
 - [up-breaks-etcd-replacement](up-breaks-etcd-replacement.md): Under `onesum up`, a replaced etcd member stayed dead
+- [up-exits-on-full-disk](up-exits-on-full-disk.md): `onesum up` stopped a store whose disk was full
 - [up-restarts-removed-store](up-restarts-removed-store.md): `onesum up` restarted a removed store
+- [update-host-never-finishes-in-pod](update-host-never-finishes-in-pod.md): `update-host` could never finish in a pod
 - [update-of-another-schema](update-of-another-schema.md): An update of another schema joined a round
 - [upgrade-renumbers-stores](upgrade-renumbers-stores.md): An upgrade from 0.3.0 renumbered healthy stores
 - [upgraded-enclave-attests-old-binary](upgraded-enclave-attests-old-binary.md): Rounds attested the old binary after an enclave upgrade
@@ -433,6 +566,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [values-leak-across-rounds](values-leak-across-rounds.md): Values leak across rounds
 - [verifier-misread-delegates](verifier-misread-delegates.md): The independent verifier could not read a policy with a delegate
 - [verify-accepts-unloadable-sum](verify-accepts-unloadable-sum.md): `onesum verify` accepted a `sum.npy` that NumPy cannot load
+- [verify-model-accepts-replaced-tensors](verify-model-accepts-replaced-tensors.md): `verify-model` accepted invented tensors without reporting them
+- [verify-rejects-migrated-reshaped-bundle](verify-rejects-migrated-reshaped-bundle.md): `onesum verify` rejected the bundles of a migrated and reshaped task
 - [version-1-schema-is-rescaled](version-1-schema-is-rescaled.md): One device could rescale the mean of a version 1 schema
 - [voided-attempt-hides-receipt](voided-attempt-hides-receipt.md): A void attempt hid its receipt from a rerun
 - [wait-ends-after-short-outage](wait-ends-after-short-outage.md): A wait failed in an outage of 30 s that followed the outcome
@@ -442,3 +577,4 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [witness-connection-lockout](witness-connection-lockout.md): Slow bodies without a credential locked out every device
 - [wrong-digest-gets-model](wrong-digest-gets-model.md): A closed round served its model under a wrong digest
 - [zero-update-receipt](zero-update-receipt.md): A saved all-zero update could not recover its receipt
+- [zero-updates-expose-new-device](zero-updates-expose-new-device.md): Zero updates filled the floor, and a sum was one device's update
