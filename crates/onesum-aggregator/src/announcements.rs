@@ -120,6 +120,10 @@ impl Announcements {
             // A device that gets the announcement asks any node for its link.
             record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
         }
+        if self.get(round).is_some() {
+            // Uploads for the outdated keys are refused, so a failed write must not keep them in service.
+            self.remember_announcement(head, announcement.clone())?;
+        }
         let put = head.build_announcement(round, &announcement);
         // A conflict leaves the ledger without it. A node that needs it then asks the enclave.
         let _ = self.ledger.commit(put).await?;

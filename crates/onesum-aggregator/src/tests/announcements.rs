@@ -52,3 +52,21 @@ async fn the_leader_looks_for_a_new_announcement_in_the_ledger_once() {
         .filter(|call| call.matches(CallKind::Get, &key));
     assert_eq!(reads.count(), 1);
 }
+
+/// A device that gets the same outdated keys three times gives up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_announces_the_key_of_a_joined_replica_while_the_ledger_refuses_the_announcement() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let fetch_key = async || {
+        let round = cluster.fetch_open_round(&node).await;
+        round.round_keys()[2].as_ref().map(|key| key.to_bytes())
+    };
+    let old_key = wait_for_value(&fetch_key).await;
+    let writes = node.faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::Commit, "/announcement")
+    });
+    cluster.enclave.replicas[2].wipe();
+    wait_for_value(async || fetch_key().await.filter(|key| *key != old_key)).await;
+    writes.wait_until_triggered().await;
+}
