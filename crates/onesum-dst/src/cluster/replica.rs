@@ -37,6 +37,8 @@ struct HostState {
     missing_permit: Option<(Arc<TestReplica>, Digest)>,
     /// While a store is in flight: its instance, and the disk and the permit before it.
     unsynced_store: Option<(Arc<TestReplica>, DiskSnapshot, Option<Digest>)>,
+    /// The refusal of the first call that the full disk has failed.
+    full_disk_reply: Option<Vec<u8>>,
     /// Every call that has changed the disk.
     earlier_calls: Vec<Bytes>,
 }
@@ -61,6 +63,7 @@ impl ReplicaHost {
             destroyed: None,
             missing_permit: None,
             unsynced_store: None,
+            full_disk_reply: None,
             earlier_calls: Vec::new(),
         };
         Self {
@@ -236,9 +239,13 @@ impl ReplicaHost {
             .find(|&lie| network.has_fault(host, HostFault::Lie(lie)));
         let (disk, permit) = (instance.take_snapshot(), instance.get_permit());
         instance.set_fault(lie);
-        instance.set_disk_full(network.has_fault(host, HostFault::FullDisk));
-        let reply_frame = (instance.handle_frame(frame)).expect("the instance is running");
+        let is_disk_full = network.has_fault(host, HostFault::FullDisk);
+        instance.set_disk_full(is_disk_full);
+        let mut reply_frame = (instance.handle_frame(frame)).expect("the instance is running");
         instance.set_disk_full(false);
+        if !is_job {
+            reply_frame = self.repeat_storage_failure(reply_frame, is_disk_full);
+        }
         if instance.take_snapshot().0 != disk.0 {
             self.state
                 .lock()
@@ -271,6 +278,20 @@ impl ReplicaHost {
         }
         self.record_exchange(cluster, source, request, reply, is_job);
         Ok(reply_frame.into())
+    }
+
+    /// After a failed store, an enclave refuses every call until a store succeeds. The simulation's own reads
+    /// of an instance bypass the full disk and complete that store, which must not end the refusals.
+    fn repeat_storage_failure(&self, reply_frame: Vec<u8>, is_disk_full: bool) -> Vec<u8> {
+        let refusal = &mut self.state.lock().full_disk_reply;
+        if !is_disk_full {
+            *refusal = None;
+        } else if let Ok(Reply::Refused(Refusal::StorageFailed(_))) =
+            Reply::from_bytes(&reply_frame)
+        {
+            *refusal = Some(reply_frame.clone());
+        }
+        refusal.clone().unwrap_or(reply_frame)
     }
 
     fn is_destroyed(&self, instance: &Arc<TestReplica>) -> bool {

@@ -127,7 +127,10 @@ impl ScriptRunner<'_> {
             Action::AddReplicas => return self.injector.add_replicas().await,
             Action::RotateReceiptKey => return self.injector.rotate_receipt_key().await,
             Action::RotateOwnerKeys => return self.injector.rotate_owner_keys().await,
-            Action::WriteBackup => return self.backup.update(cluster).await,
+            Action::WriteBackup => {
+                self.backup.update(cluster).await;
+                return;
+            }
             Action::RestoreBackup => {
                 if !self.backup.exists() {
                     self.backup.update(cluster).await;
@@ -335,11 +338,15 @@ impl ScriptRunner<'_> {
     /// each result and certificate of the rounds that had finished before it.
     async fn restore_lost_storage(&self) {
         let cluster = self.injector.cluster;
-        let saved_names = self.list_archived_blobs().await;
+        let head = cluster.read_ledger().read_head().await;
+        let pending_round = head.expect("the ledger has a map").pending_round();
+        let mut saved_names = self.list_archived_blobs().await;
+        saved_names.retain(|name| onesum_state::blobs::parse_round(name) < Some(pending_round));
         self.backup.update(cluster).await;
         self.lose_storage(StorageScope::LedgerAndStores, None).await;
         self.fetch_map().await;
         self.backup.restore(cluster).await;
+        // Only an aggregator advances the restored ledger, so its pending round must not limit this list.
         let restored_names = self.list_archived_blobs().await;
         if let Some(name) = saved_names.difference(&restored_names).next() {
             trace::record_violation(format!("the backup did not bring back {name}"));
@@ -347,11 +354,9 @@ impl ScriptRunner<'_> {
         repair_stores(cluster).await;
     }
 
-    /// Lists the certificates and the results of the finished rounds, on any disk.
+    /// Lists the certificates and the results on any disk.
     async fn list_archived_blobs(&self) -> BTreeSet<BlobName> {
         let cluster = self.injector.cluster;
-        let head = cluster.read_ledger().read_head().await;
-        let pending_round = head.expect("the ledger has a map").pending_round();
         let mut names = BTreeSet::new();
         for disk in &cluster.stores {
             for directory in ["outcomes", "results"] {
@@ -359,7 +364,6 @@ impl ScriptRunner<'_> {
                 names.extend(listing.expect("a memory store does not fail"));
             }
         }
-        names.retain(|name| onesum_state::blobs::parse_round(name) < Some(pending_round));
         names
     }
 }
