@@ -9,7 +9,7 @@ use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase, Ta
 use onesum_protocol::{
     Digest, FIRST_TASK_NAME, RoundNumber, Task, TaskDefinition, TaskId, TaskRequest, Trust,
 };
-use onesum_quorum::{CommandError, Quorum, QuorumError, TaskChangeError};
+use onesum_quorum::{CommandError, Quorum, QuorumError, TaskChangeError, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::catalogue::list_changed_records;
 use onesum_state::ledger::{Head, LedgerView};
@@ -154,6 +154,12 @@ impl CatalogueRequests {
             .await?
             .map_err(StateError::from)?;
         if let Err(error) = state.state().check_task_request(request) {
+            if matches!(error, TaskChangeError::NameInUse)
+                && is_name_awaiting_deletion(&state, &request.statement)
+            {
+                let detail = "the ended task with this name keeps it until that task is archived";
+                return Err(RequestError::new(ErrorCode::Unavailable, detail));
+            }
             return Err(self.reject_once_recorded(error).await?);
         }
         if let TaskRequest::Create { spec, .. } | TaskRequest::Reshape { spec, .. } =
@@ -303,6 +309,15 @@ fn find_entry(head: &Head, loaded: &LoadedRecords, name_or_id: &str) -> Option<T
     }
     let record = onesum_state::catalogue::find_record(&loaded.records, name_or_id)?;
     Some(record.to_entry(&head.map.value))
+}
+
+/// Whether `request` creates a task with the name of one that has ended, and that the log has yet to delete.
+fn is_name_awaiting_deletion(state: &VerifiedState, request: &TaskRequest) -> bool {
+    let (state, TaskRequest::Create { spec, .. }) = (state.state(), request) else {
+        return false;
+    };
+    spec.name != FIRST_TASK_NAME
+        && (state.find_task(&spec.name)).is_some_and(|task_id| state.tasks[&task_id].has_ended())
 }
 
 fn reject_change(error: TaskChangeError) -> RequestError {
