@@ -206,14 +206,14 @@ def test_the_workflow_replaces_secaggplus(simulation: Simulation) -> None:
     simulation.check_replies_hide_updates(round_count=1)
 
 
-@pytest.mark.parametrize("honest_weight", [0, 1_000])
+@pytest.mark.parametrize("honest_weight", [1, 1_000])
 def test_a_negative_weight_does_not_end_the_run(simulation: Simulation, honest_weight: int) -> None:
-    client, (device,) = simulation.cluster.client, simulation.cluster.enroll_devices(1)
+    client, devices = simulation.cluster.client, simulation.cluster.enroll_devices(2)
     app = ClientApp(mods=[simulation.create_mod()])
 
     @app.train()
     def train(message: Message, context: Context) -> Message:
-        if get_index(context) == 0:
+        for device in devices if get_index(context) == 0 else []:
             # The encoding of zeros has only its weight.
             zeros = SCHEMA.encode(name_tensors(MODEL), weight=1_000, device=device, model=None)
             values = -zeros.values
@@ -228,14 +228,14 @@ def test_a_negative_weight_does_not_end_the_run(simulation: Simulation, honest_w
         averaging = FedAvg(fraction_evaluate=0, min_train_nodes=NODE_COUNT)
         strategy = OnesumStrategy(averaging, client, SCHEMA)
         result = strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
-        if honest_weight == 0:
+        if honest_weight == 1:
             check_unchanged(result)
         else:
             np.testing.assert_allclose(result.arrays["0"].numpy(), 0.01, rtol=0.004)
             assert dict(result.train_metrics_clientapp[1]) == {"loss": 0.25}
 
     simulation.run(app, main, NODE_COUNT)
-    assert client.fetch_result(1).member_count == NODE_COUNT + 1
+    assert client.fetch_result(1).member_count == NODE_COUNT + len(devices)
 
 
 @pytest.mark.parametrize(
@@ -267,6 +267,23 @@ def test_a_round_under_the_floor_changes_no_model(simulation: Simulation) -> Non
 
     simulation.run(create_message_api_app(simulation.create_mod()), main, node_count=5)
     assert simulation.cluster.client.fetch_result(1).member_count == 4
+
+
+def test_without_noise_a_node_of_weight_zero_is_no_member(simulation: Simulation) -> None:
+    client, app = simulation.cluster.client, ClientApp(mods=[simulation.create_mod()])
+
+    @app.train()
+    def train(message: Message, context: Context) -> Message:
+        metrics = MetricRecord({"num-examples": get_index(context) % 2})
+        arrays = ArrayRecord([MODEL[0] + np.float32(0.01), MODEL[1]])
+        return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
+
+    def main(grid: Grid, context: Context) -> None:
+        averaging = FedAvg(fraction_evaluate=0, min_train_nodes=5)
+        OnesumStrategy(averaging, client, SCHEMA).start(grid, ArrayRecord(MODEL), num_rounds=1)
+
+    simulation.run(app, main, node_count=5)
+    assert client.fetch_result(1).member_count == 2
 
 
 def test_a_server_without_onesum_receives_no_update(simulation: Simulation) -> None:

@@ -43,6 +43,11 @@ class UpdateEncoder:
         numbers = {name: remove_number(content, name) for name in {weight_key, *metric_names}}
         if not numbers[weight_key].is_integer():
             raise InvalidUpdateError(f"the train reply's {weight_key!r} is not an integer")
+        if numbers[weight_key] == 0 and self.schema.noise_multiplier == 0:
+            # A zero update without noise would count towards `min_member_count` and hide nothing.
+            raise InvalidUpdateError(
+                f"the train reply's {weight_key!r} is 0, so the node stays out of the round"
+            )
         tensors = name_tensors(remove_arrays(content))
         tensors = select_schema_tensors(tensors, self.schema, self.sent_names)
         update = self._encode_update(
