@@ -174,6 +174,18 @@ def test_no_reshape_changes_the_trainers_or_weakens_the_first_task(deployment):
         deployment.reshape_task("--norm-bound=100001")
 
 
+def test_no_schema_raises_what_one_device_can_add_to_the_first_task(create_deployment):
+    options = {"clip_norm": None, "noise_multiplier": 0}
+    schema = onesum.Schema(MODEL, clip=1.0, max_weight=1, **options)
+    deployment = create_deployment(
+        "--memory-budget-mib", 2048, schema=schema, deployment_type=TaskDeployment
+    ).start_service()
+    for setting in ["clip", "clip_norm", "max_weight"]:
+        path = deployment.write_schema(**options | {setting: 10_000})
+        assert f"weaken the {setting} " in deployment.reshape_task("--schema", path, exit_code=1)
+    deployment.reshape_task("--schema", deployment.write_schema(**options | {"clip": 0.5}))
+
+
 def test_no_reshape_lowers_the_noise_of_a_sum(create_deployment):
     options = {"noise_multiplier": 1.0, "min_member_count": 2000}
     schema = onesum.Schema(MODEL, clip=1.0, clip_norm=1.0, max_weight=1, **options)

@@ -101,3 +101,12 @@ def test_etcd_works_after_recover_as_root(create_deployment, has_trigger):
     update = np.ones(DIMENSION, np.int32)
     deployment.submit_updates(deployment.enroll_devices(1), [update], FIRST_RECOVERED_ROUND)
     deployment.wait_until_healthy()
+
+
+def test_a_command_as_root_leaves_replaced_files_readable_by_their_nodes(create_deployment):
+    """`onesum migrate` relies on this, since it starts the replicas after it has replaced the trust file."""
+    deployment = create_deployment(deployment_type=SystemdDeployment).start_service()
+    deployment.run("upgrade-enclave", deployment.directory)
+    deployment.run("rotate-tls-authority", deployment.directory)
+    deployment.stop_nodes()
+    deployment.start_service()

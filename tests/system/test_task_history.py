@@ -199,6 +199,36 @@ def test_the_receipt_of_a_task_that_a_recovery_drops_gets_a_public_abort(start_d
     assert deployment.submit_update("german")[2].round_number == FIRST_RECOVERED_ROUND
 
 
+def test_the_temporary_file_of_a_task_command_is_neither_read_nor_deleted(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    path = deployment.directory / "authority/task-history/.tmp-onesum-0-0000000000-1.bin"
+    path.touch()
+    deployment.create_task("french")
+    assert path.exists()
+    deployment.run("recover", deployment.directory, "--force")
+    deployment.wait_for_round(FIRST_RECOVERED_ROUND)
+
+
+def test_a_device_that_holds_a_dropped_task_s_outcome_reports_it_as_lost(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_task("german", is_remote=True)
+    client, device, receipt = deployment.submit_update("german")
+    deployment.run_admin("close", 1, "--task", "german")
+    client.check_round(1, receipt=receipt, device=device, timeout=TIMEOUT_SECONDS)
+    receipt_path = deployment.root / "receipt"
+    receipt_path.write_bytes(bytes(receipt))
+
+    deployment.recover_from_backups(deployment.backup)
+    options = [1, "--task", "german", "--receipt", receipt_path]
+    result = ["result", *options, "--output", deployment.root / "bundle"]
+    for command in ["check", *options], result:
+        output = deployment.run_client(*command, "--device", device.path, exit_code=1)
+        assert "has lost its certificate" in output
+    assert "gap of a recovery" in deployment.run_client(*result, exit_code=3)
+
+
 @pytest.mark.known_issue(
     "If every host is lost, a recovery undoes each change of a task that was made without `DIR` since the last backup. A retired task then takes uploads again.",
     "Run `onesum backup` after such a change.",

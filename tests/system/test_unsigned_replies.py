@@ -1,6 +1,7 @@
 """An old or false reply, a reshape or an outage may delay the clients' commands, and changes no result."""
 
 import json
+import pickle
 import threading
 
 import numpy as np
@@ -111,3 +112,16 @@ def test_a_submit_to_a_named_round_outlasts_an_outage_of_its_task_s_lookup(creat
         deployment.run_client(*submit, "--task", "german", "--round", 1)
     finally:
         restart.join()
+
+
+def test_a_python_client_from_an_outage_is_pickled_and_submits_to_a_named_round(create_deployment):
+    deployment = create_deployment("--memory-budget-mib", 1024).start_service()
+    deployment.run("task", "create", deployment.directory, "german", "--dimension", DIMENSION)
+    [device] = deployment.enroll_devices(1)
+    task_id = deployment.create_client().for_task("german").trust.task_id
+    deployment.stop_nodes("aggregator")
+    client = onesum.Client(deployment.trust_path, deployment.urls, task="german", retry_timeout=0)
+    client = pickle.loads(pickle.dumps(client))
+    deployment.start_nodes("aggregator")
+    assert client.submit(device, [1] * DIMENSION, round_number=1).round_number == 1
+    assert client.trust.task_id == task_id

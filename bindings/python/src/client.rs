@@ -52,12 +52,19 @@ pub(crate) struct Client {
     delegate_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
     /// The task that the constructor could not look up in an outage. Its client then stands for this one.
-    deferred_task: Option<DeferredTask>,
+    deferred_task: OnceLock<DeferredTask>,
 }
 
 struct DeferredTask {
     name: String,
     client: OnceLock<Box<Client>>,
+}
+
+impl DeferredTask {
+    fn new(name: String) -> Self {
+        let client = OnceLock::new();
+        Self { name, client }
+    }
 }
 
 #[pymethods]
@@ -110,10 +117,7 @@ impl Client {
         match task {
             Some(name) => match client.for_task(trust.py(), name) {
                 Err(error) if error.is_instance_of::<UnavailableError>(trust.py()) => Ok(Self {
-                    deferred_task: Some(DeferredTask {
-                        name: name.into(),
-                        client: OnceLock::new(),
-                    }),
+                    deferred_task: DeferredTask::new(name.into()).into(),
                     ..client
                 }),
                 result => result,
@@ -125,9 +129,7 @@ impl Client {
 
     /// Returns a client of the task with this id, or else of the latest task with this name.
     pub fn for_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
-        let found = block_on(py, self.get_own_inner(py)?.for_task(name))?;
-        let is_found_by_name = found.trust().task.id().to_string() != name;
-        self.with_versions(found.trust().task.versions(), is_found_by_name)
+        self.find_task(py, self.get_own_inner(py)?, name, None)
     }
 
     /// Lists every task that the deployment has had. The list is unsigned.
@@ -408,8 +410,14 @@ impl Client {
             thread_count: self.thread_count,
             ..SubmitOptions::default()
         };
-        let (py, update) = (update.py(), self.extract_update(update, model)?);
-        let client = self.get_inner(py)?;
+        let py = update.py();
+        // An update for a named round can join no other, so the lookup outlasts an outage too.
+        if let Some(task) = options.round.and(self.get_unresolved_task()) {
+            let finder = self.get_own_inner(py)?.with_outage_timeout();
+            let found = self.find_task(py, finder, &task.name, timeout)?;
+            task.client.get_or_init(|| found.into());
+        }
+        let (update, client) = (self.extract_update(update, model)?, self.get_inner(py)?);
         let submission =
             client.submit_with_report(Arc::new(device.to_store(training_token)), update, &options);
         let report = block_on_with_timeout(py, timeout, submission)?;
@@ -642,22 +650,31 @@ impl Client {
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
         keywords.set_item("delegate_key", &self.delegate_key_path)?;
         // The task's trust has its specs, so unpickling makes no request.
-        Ok(((self.get_trust(py)?, self.urls()), keywords))
+        let latest = self
+            .get_resolved_client()
+            .get_own_inner(py)?
+            .get_latest_trust();
+        let trust = Trust::for_versions(&self.file_trust, latest.task.versions())?;
+        Ok(((trust, self.urls()), keywords))
     }
 
     fn __getstate__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        [(
-            "is_found_by_name",
-            self.resolve_task(py)?
-                .is_found_by_name
-                .load(Ordering::Relaxed),
-        )]
-        .into_py_dict(py)
+        let is_found_by_name = &self.get_resolved_client().is_found_by_name;
+        let state =
+            [("is_found_by_name", is_found_by_name.load(Ordering::Relaxed))].into_py_dict(py)?;
+        state.set_item(
+            "deferred_name",
+            self.get_unresolved_task().map(|task| &task.name),
+        )?;
+        Ok(state)
     }
 
     fn __setstate__(&self, state: &Bound<'_, PyAny>) -> PyResult<()> {
         let is_found_by_name = state.get_item("is_found_by_name")?.extract()?;
         (self.is_found_by_name).store(is_found_by_name, Ordering::Relaxed);
+        if let Some(name) = state.get_item("deferred_name")?.extract()? {
+            self.deferred_task.get_or_init(|| DeferredTask::new(name));
+        }
         *self.inner.lock() = ProcessLocal::EMPTY;
         Ok(())
     }
@@ -686,7 +703,7 @@ impl Client {
             thread_count: NonZeroUsize::MIN,
             trainer_key_path,
             inner: Mutex::new(ProcessLocal::EMPTY),
-            deferred_task: None,
+            deferred_task: OnceLock::new(),
         };
         client.get_inner(py)?;
         Ok(client)
@@ -697,16 +714,36 @@ impl Client {
         self.resolve_task(py)?.get_own_inner(py)
     }
 
+    fn find_task(
+        &self,
+        py: Python<'_>,
+        finder: onesum_client::Client,
+        name: &str,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        let found = block_on_with_timeout(py, timeout, finder.for_task(name))?;
+        let is_found_by_name = found.trust().task.id().to_string() != name;
+        self.with_versions(found.trust().task.versions(), is_found_by_name)
+    }
+
+    /// Returns the deferred task, until it has been looked up.
+    fn get_unresolved_task(&self) -> Option<&DeferredTask> {
+        (self.deferred_task.get()).filter(|task| task.client.get().is_none())
+    }
+
+    /// Returns the client of a deferred task that has been looked up, or else `self`.
+    fn get_resolved_client(&self) -> &Self {
+        let resolved = self.deferred_task.get().and_then(|task| task.client.get());
+        resolved.map_or(self, Box::as_ref)
+    }
+
     /// Returns the client of any deferred task, which it looks up once, or else `self`.
     fn resolve_task(&self, py: Python<'_>) -> PyResult<&Self> {
-        let Some(DeferredTask { name, client }) = &self.deferred_task else {
-            return Ok(self);
-        };
-        if let Some(client) = client.get() {
-            return Ok(client);
+        if let Some(task) = self.get_unresolved_task() {
+            let found = self.for_task(py, &task.name)?;
+            task.client.get_or_init(|| found.into());
         }
-        let found = self.for_task(py, name)?;
-        Ok(client.get_or_init(|| found.into()))
+        Ok(self.get_resolved_client())
     }
 
     /// Returns this process's client of `self.trust`. The GIL keeps `os.fork` out of the critical section.
@@ -756,7 +793,7 @@ impl Client {
             trainer_key_path: self.trainer_key_path.clone(),
             delegate_key_path: self.delegate_key_path.clone(),
             inner: Mutex::new(ProcessLocal::EMPTY),
-            deferred_task: None,
+            deferred_task: OnceLock::new(),
         })
     }
 

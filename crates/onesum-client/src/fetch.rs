@@ -11,7 +11,8 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber,
-    SignatureError, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Version, Witness,
+    SignatureError, TaskId, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Version,
+    Witness,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -114,7 +115,8 @@ impl Client {
     }
 
     /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one, or an
-    /// unknown key. The receipt of a task that a recovery has dropped gives [`ClientError::RoundInGap`] in any task.
+    /// unknown key. The receipt of a task that a recovery has dropped gives [`ClientError::RoundInGap`] in any task,
+    /// or `outcome_lost` if the device has witnessed that round's outcome.
     pub async fn check_receipt(
         &self,
         round: RoundNumber,
@@ -130,7 +132,18 @@ impl Client {
             {
                 let trust = self.fetch_epochs().await?;
                 match Gap::find_dropped(&trust.task, &receipt.statement) {
-                    Some(gap) if gap.round == round => Err(ClientError::RoundInGap(gap)),
+                    Some(gap) if gap.round == round => {
+                        let task_id = TaskId(receipt.statement.task_digest);
+                        if let Some(device) = self.device.clone()
+                            && run_blocking(move || {
+                                device.has_witnessed_task_outcome(task_id, round)
+                            })
+                            .await?
+                        {
+                            return Err(gap.to_lost_outcome().into());
+                        }
+                        Err(ClientError::RoundInGap(gap))
+                    }
                     _ => check_receipt(&trust, round, receipt).map(drop),
                 }
             }

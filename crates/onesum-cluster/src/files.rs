@@ -2,12 +2,15 @@
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use onesum_client::{FileError, read_text_file, read_trust_file};
-use onesum_fs::{TemporaryFile, create_durable_directory, get_parent_directory, sync_directory};
+use onesum_fs::{
+    TemporaryFile, create_durable_directory, get_parent_directory, ignore_not_found, sync_directory,
+};
 use onesum_protocol::{SigningKey, Trust};
+use rustix::process::getegid;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
@@ -16,6 +19,8 @@ use crate::{ClusterError, layout};
 
 /// A deployment file with a thousand nodes takes a fifth of this.
 const MAX_TOML_BYTES: usize = 1 << 20;
+
+const GROUP_READ_BIT: u32 = 0o040;
 
 /// Who may use a file.
 #[derive(Clone, Copy)]
@@ -206,8 +211,16 @@ fn write_temporary_file<'a>(
     mode: Mode,
 ) -> io::Result<TemporaryFile<'a>> {
     let file = TemporaryFile::create(path)?;
-    // The umask must not apply: nodes that run as other users read the public files.
-    (file.as_file()).set_permissions(Permissions::from_mode(mode as u32))?;
+    let mut mode = mode as u32;
+    // Nodes that run as other users own the replaced file, or read it through a group of their own.
+    if let Some(replaced) = ignore_not_found(fs::metadata(path))?
+        && fchown(file.as_file(), Some(replaced.uid()), Some(replaced.gid())).is_ok()
+        && replaced.gid() != getegid().as_raw()
+    {
+        mode |= replaced.mode() & GROUP_READ_BIT;
+    }
+    // The umask must not apply: those nodes also read the public files.
+    (file.as_file()).set_permissions(Permissions::from_mode(mode))?;
     file.as_file().write_all(contents)?;
     // Another process's sync can make the rename durable at any time.
     file.as_file().sync_all()?;

@@ -2,6 +2,7 @@
 //!
 //! Each state has its own file, so commands that run at once need no lock, and none replaces a later state.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -132,7 +133,13 @@ fn list_paths(authority_directory: &Path) -> Result<Vec<PathBuf>, ClusterError> 
             .collect::<std::io::Result<Vec<_>>>()
     };
     let mut paths = list().map_err(files::map_io_error("list", &directory))?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "bin"));
+    // A temporary file has the same extension. It is another command's, or that of a killed one.
+    let is_history = |name: &str| name.ends_with(".bin") && !name.starts_with('.');
+    paths.retain(|path| {
+        path.file_name()
+            .and_then(OsStr::to_str)
+            .is_some_and(is_history)
+    });
     Ok(paths)
 }
 

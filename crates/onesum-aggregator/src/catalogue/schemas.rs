@@ -83,18 +83,32 @@ pub(super) fn parse_schema(task: &Task, json: &str) -> RequestResult<Schema> {
     Ok(schema)
 }
 
-/// Fails if `schema` has less noise or a higher `clip_norm` than the one in the trust file of `first_trust`.
+/// Fails if `schema` has less noise, or lets one device move the mean further, than the one in the trust file of
+/// `first_trust`.
 pub(super) fn check_pinned_schema(first_trust: &Trust, schema: &Schema) -> RequestResult<()> {
     let Some(Ok(pinned)) = first_trust.schema.as_deref().map(Schema::from_json) else {
         return Ok(());
     };
     let (pinned, parameters) = (pinned.parameters(), schema.parameters());
+    let [pinned_clip, clip] = [pinned, parameters].map(|one| {
+        let clips = one.tensors.iter().filter_map(|tensor| tensor.clip);
+        clips.fold(one.clip, f64::max)
+    });
+    // Without a `clip_norm`, the clips bound the norm.
     let [pinned_norm, clip_norm] =
-        [pinned, parameters].map(|one| one.clip_norm.unwrap_or(f64::INFINITY));
+        [(pinned, pinned_clip), (parameters, clip)].map(|(one, clip)| {
+            one.clip_norm
+                .unwrap_or(clip * (schema.dimension() as f64).sqrt())
+        });
     let weakened_setting = if parameters.noise_multiplier < pinned.noise_multiplier {
         "noise"
     } else if clip_norm > pinned_norm {
-        "clip_norm"
+        pinned
+            .clip_norm
+            .or(parameters.clip_norm)
+            .map_or("clip", |_| "clip_norm")
+    } else if parameters.max_weight > pinned.max_weight {
+        "max_weight"
     } else {
         return Ok(());
     };

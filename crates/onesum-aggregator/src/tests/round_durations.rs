@@ -41,6 +41,7 @@ async fn a_plan_applies_with_its_model_and_a_close_adds_to_it_in_either_order() 
         (ROUND_MS / 4, false),
         (ROUND_MS * 16, true),
         (ROUND_MS * 2, false),
+        (ROUND_MS * 16, false),
     ] {
         let cluster = Cluster::with_models(2);
         crash(cluster.start_node().await).await;
@@ -71,6 +72,10 @@ async fn a_close_passes_on_at_most_eight_durations_of_a_longer_round() {
     crash(cluster.start_node().await).await;
     assign_duration(&cluster, FIRST, 20 * ROUND_MS).await;
     (cluster.verify_ledger().await.close_round(FIRST).await).unwrap();
+    // Check-ins have announced the later rounds with the trainer's duration.
+    assert_eq!(read_remaining_ms(&cluster).await, 21 * ROUND_MS);
+    let ledger = cluster.verify_ledger().await;
+    ledger.close_round(FIRST.next()).await.unwrap();
     assert_eq!(read_remaining_ms(&cluster).await, 8 * ROUND_MS);
 }
 

@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
+    Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, TaskId, Witness,
 };
 use onesum_tensors::{Guarantee, Schema};
 use parking_lot::Mutex;
@@ -253,6 +253,14 @@ impl DeviceFile {
 }
 
 impl WitnessStore for DeviceFile {
+    fn has_witnessed_task_outcome(
+        &self,
+        task_id: TaskId,
+        round: RoundNumber,
+    ) -> Result<bool, ClientError> {
+        Ok((self.read_contents()?.witnesses).has_witnessed_task_outcome(task_id, round))
+    }
+
     fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
         Ok(self
             .read_contents()?
@@ -338,6 +346,14 @@ impl DeviceStore for DeviceFile {
 pub struct WitnessFile(pub PathBuf);
 
 impl WitnessStore for WitnessFile {
+    fn has_witnessed_task_outcome(
+        &self,
+        task_id: TaskId,
+        round: RoundNumber,
+    ) -> Result<bool, ClientError> {
+        Ok((Contents::read(&self.0)?.witnesses).has_witnessed_task_outcome(task_id, round))
+    }
+
     fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
         Ok(Contents::read(&self.0)?
             .witnesses

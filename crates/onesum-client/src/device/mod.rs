@@ -12,7 +12,7 @@ mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, Outcome, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{Device, Outcome, Receipt, RoundNumber, Task, TaskId, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
@@ -58,6 +58,15 @@ pub trait WitnessStore: Send + Sync + 'static {
     /// See [`Witnesses::has_witnessed_outcome`]. The default knows only the present witness.
     fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
         Ok(proves_outcome(&self.load_witness(task)?, task, round))
+    }
+
+    /// Like [`Self::has_witnessed_outcome`], for a task whose definition a recovery has lost. The default has none.
+    fn has_witnessed_task_outcome(
+        &self,
+        _task_id: TaskId,
+        _round: RoundNumber,
+    ) -> Result<bool, ClientError> {
+        Ok(false)
     }
 }
 
@@ -127,6 +136,17 @@ impl MemoryDevice {
 }
 
 impl WitnessStore for MemoryDevice {
+    fn has_witnessed_task_outcome(
+        &self,
+        task_id: TaskId,
+        round: RoundNumber,
+    ) -> Result<bool, ClientError> {
+        Ok(self
+            .witnesses
+            .lock()
+            .has_witnessed_task_outcome(task_id, round))
+    }
+
     fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
         Ok(self.witnesses.lock().has_witnessed_outcome(task, round))
     }

@@ -2,8 +2,9 @@
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Digest, Document, EpochChain, EpochError, Hashable, MAX_TASK_COUNT, Outcome, Receipt,
-    ReceiptStatement, RoundNumber, Task, Witness, get_round_range,
+    Digest, Document, EpochChain, EpochError, Hashable, MAX_TASK_COUNT, Outcome,
+    ROUNDS_PER_RECOVERY, Receipt, ReceiptStatement, RoundNumber, Task, TaskId, Witness,
+    get_round_range,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -186,6 +187,20 @@ impl Witnesses {
             proves_outcome(&entry.witness, task, round)
                 || (entry.ended_epochs.iter())
                     .any(|&(digest, last_round)| digest == epoch_digest && round <= last_round)
+        })
+    }
+
+    /// Like [`Self::has_witnessed_outcome`], for a task of which only the id is known.
+    pub fn has_witnessed_task_outcome(&self, task_id: TaskId, round: RoundNumber) -> bool {
+        let mut entries = self.0.iter();
+        (entries.find(|entry| entry.task_digest == task_id.0)).is_some_and(|entry| {
+            let held = (entry.witness.outcome.as_ref()).map(|held| held.statement.round());
+            let ended = entry.ended_epochs.iter().map(|&(_, last_round)| last_round);
+            // Each recovery begins a range of its own, and a created task's outcomes have no gap within one.
+            let get_recovery_count = |round: RoundNumber| round.0.div_ceil(ROUNDS_PER_RECOVERY);
+            held.into_iter().chain(ended).any(|last_round| {
+                round <= last_round && get_recovery_count(round) == get_recovery_count(last_round)
+            })
         })
     }
 

@@ -52,8 +52,8 @@ pub fn build_clock_after_close(head: &Head) -> RoundTimerRecord {
     let remaining_ms = get_deadline_ms(head).saturating_sub(head.clock.value.elapsed_ms);
     // A check-in takes its horizon from one of these durations. If more time than that remains, it has
     // announced every later round without any intake time, so no device has planned on one.
-    let later_rounds = head.models.range(head.open_round().next()..);
-    let max_duration = (later_rounds.map(|(&round, _)| head.resolve_duration(round)))
+    let planned_rounds = head.models.range(head.open_round()..);
+    let max_duration = (planned_rounds.map(|(&round, _)| head.resolve_duration(round)))
         .fold(head.get_round_duration(), Duration::max);
     let horizon_ms = compute_horizon_ms(0, max_duration);
     let clock = RoundTimerRecord::start(head.get_round_duration())

@@ -66,10 +66,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let download = runtime::block_on_current_thread(async {
         let build_writer = async |spec: &_| arguments.decoding.build_writer(spec);
         let mean_writer = apply_round_spec(&client, Some(round), build_writer).await?;
-        if let Some(receipt) = &receipt {
-            client.check_receipt(round, receipt).await?;
-        }
-        match client.fetch_outcome_and_report_wait(round, wait).await {
+        let fetch_outcome = async {
+            if let Some(receipt) = &receipt {
+                client.check_receipt(round, receipt).await?;
+            }
+            client.fetch_outcome_and_report_wait(round, wait).await
+        };
+        match fetch_outcome.await {
             Err(ClientError::RoundInGap(gap)) => Ok(Err(gap)),
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
                 bail!("{error}; add --wait to wait for it")
