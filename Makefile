@@ -55,7 +55,7 @@ test-doc: build-tests
 	$(CARGO_TEST) --doc
 
 # Runs SEEDS in the deterministic simulation, on every core.
-SEEDS := 0..1700
+SEEDS := 0..1800
 test-seeds: build-seeds
 	$(TARGET_DIRECTORY)/release/onesum-dst run $(SEEDS)
 

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use http::{Request, Response, StatusCode};
 use onesum_client::{
-    BodyStream, Client, ClientError, DeviceStore, MemoryDevice, RequestError, SubmitOptions,
-    Transport, Wait, WitnessStore,
+    BodyStream, Client, ClientError, DeviceStore, MemoryDevice, RequestError, RoundResult,
+    SubmitOptions, Transport, Wait, WitnessStore,
 };
 use onesum_protocol::api::WITNESS_PATH;
-use onesum_protocol::{DeviceId, Receipt, RoundNumber};
+use onesum_protocol::{DeviceId, Receipt, RoundNumber, TaskId};
 use onesum_sim::Population;
 use onesum_sim::history::Timestamp;
 use tokio::sync::watch;
@@ -66,6 +66,16 @@ impl LongLivedDevice {
         Self::connect(&self.cluster, self.store.clone())
     }
 
+    /// Returns the device with a client of the task `task_id`.
+    pub async fn select_task(&self, task_id: TaskId) -> Result<Self, ClientError> {
+        Ok(Self {
+            cluster: self.cluster.clone(),
+            store: self.store.clone(),
+            client: self.client.for_task(&task_id.to_string()).await?,
+            delivery: self.delivery.clone(),
+        })
+    }
+
     /// Follows the open round until the future is dropped. It uploads nothing.
     pub async fn follow_rounds(&self) -> ! {
         loop {
@@ -105,14 +115,18 @@ impl LongLivedDevice {
         (self.client.submit(self.store.clone(), update, &options)).await
     }
 
-    /// Waits for the round of `receipt` to end, and checks its result. Returns whether it is in a gap.
-    pub async fn fetch_final_answer(&self, receipt: &Receipt) -> Result<bool, ClientError> {
+    /// Waits for the round of `receipt` to end, and checks its result.
+    pub async fn fetch_result(&self, receipt: &Receipt) -> Result<RoundResult, ClientError> {
         let round = receipt.statement.round;
-        match (self
+        (self
             .client
             .fetch_result(round, Some(receipt), Wait::UntilFinal))
         .await
-        {
+    }
+
+    /// Like [`Self::fetch_result`]. Returns whether the round is in a gap.
+    pub async fn fetch_final_answer(&self, receipt: &Receipt) -> Result<bool, ClientError> {
+        match self.fetch_result(receipt).await {
             Err(ClientError::RoundInGap(_)) => Ok(true),
             result => result.map(|_| false),
         }

@@ -17,6 +17,7 @@ use onesum_quorum::{LinkRequest, Quorum};
 use onesum_sim::EventLog;
 use onesum_sim::history::{Clock, Event, StorageLoss};
 use onesum_state::Dependencies;
+use onesum_state::catalogue::TaskHistory;
 use onesum_state::ledger::LedgerTrust;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
 use onesum_storage::{ClusterId, StoreId, StoreOptions, StoreSet, VolumeOpener};
@@ -37,6 +38,13 @@ use crate::timeline::Timeline;
 use crate::trace;
 
 const DIMENSION: u32 = 6;
+
+/// What the owners' commands keep in the authority's directory.
+#[derive(Default)]
+pub struct AuthorityFiles {
+    pub recovery_request: Option<LinkRequest>,
+    pub task_history: Option<TaskHistory>,
+}
 
 pub struct Cluster {
     pub plan: GroupPlan,
@@ -210,14 +218,29 @@ impl Cluster {
     }
 
     /// Begins the next epoch, as `onesum recover` does. The aggregators then have the replicas sign it.
+    /// The authority's directory is as old as the deployment.
     pub async fn recover(&self, absent_indexes: &[usize]) {
+        self.recover_with_files(absent_indexes, &mut AuthorityFiles::default())
+            .await;
+    }
+
+    /// Like [`Self::recover`], with `files` in the authority's directory.
+    pub async fn recover_with_files(&self, absent_indexes: &[usize], files: &mut AuthorityFiles) {
         trace::record_event("the operator recovers the task");
         let admin = self.connect_local_admin();
         let inspection = (admin.inspect_replicas().await).expect("the memory ledger does not fail");
         let absent_indexes = Vec::from_iter(absent_indexes.iter().map(|&index| index as u8));
         let search = admin.read_stored_states(&inspection, &absent_indexes, &[], &|_| None, None);
+        let mut states = search.await.expect("the memory volumes do not fail");
+        states.extend(
+            files
+                .task_history
+                .iter()
+                .map(|history| history.certified.clone()),
+        );
         let records = onesum_admin::OwnerRecords {
-            states: search.await.expect("the memory volumes do not fail"),
+            states,
+            request: files.recovery_request.take(),
             ..Default::default()
         };
         let owner_keys = self.list_owner_keys();
@@ -228,7 +251,12 @@ impl Cluster {
             &absent_indexes,
         );
         let request = signing.await.expect("the owner keys are the trust file's");
+        files.recovery_request = Some(request.clone());
         self.permit_link(&request);
+        if let Some(history) = &files.task_history {
+            (admin.restore_task_records(history, &[]).await)
+                .expect("the memory ledger does not fail");
+        }
         let map = admin.begin_recovery(&request, None).await;
         for &id in map.expect("the memory ledger does not fail").stores.keys() {
             if let Err(error) = admin.adopt_store(id, None).await {

@@ -1,5 +1,6 @@
 //! Carries out a seed's faults on the cluster.
 
+mod disk_losses;
 mod forger;
 mod replicas;
 mod revert;
@@ -21,7 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::forger::run_forger;
 use self::rival::run_rival_proposer;
-use self::storage::{StorageSnapshot, restore_store};
+pub use self::storage::StorageSnapshot;
+use self::storage::restore_store;
 use crate::cluster::Cluster;
 use crate::network::{Host, HostFault, Rule, RuleGuard, sleep_randomly};
 use crate::operator::{change_roster, close_round};

@@ -18,7 +18,7 @@ use crate::plan::{Restore, STORE_HOST_COUNT, SiteLoss, StorageScope, list_store_
 /// The shortest stop that a process notices.
 pub(super) const MIN_DOWNTIME: Duration = Duration::from_millis(1);
 
-pub(super) struct StorageSnapshot {
+pub struct StorageSnapshot {
     ledger: MemoryLedger,
     stores: [MemoryBackend; STORE_HOST_COUNT],
 }

@@ -9,6 +9,7 @@ use onesum_storage::Volume;
 
 use super::repeat_command_with_kill;
 use crate::cluster::{Cluster, build_store_address};
+use crate::trace;
 
 /// A real directory, which dropping this deletes. Each seed has its own process.
 pub struct Backup(PathBuf);
@@ -23,13 +24,18 @@ impl Backup {
         self.0.exists()
     }
 
-    /// Returns once `onesum backup` has succeeded.
-    pub async fn update(&self, cluster: &Arc<Cluster>) {
-        repeat_command_with_kill(cluster, "backup", async |admin| {
+    /// Returns once `onesum backup` has written the first task. The result is whether it has written every other too.
+    pub async fn update(&self, cluster: &Arc<Cluster>) -> bool {
+        let report = repeat_command_with_kill(cluster, "backup", async |admin| {
             let ledger = admin.verify_ledger().await?;
             ledger.write_backup(&self.0, ResultRetention::All).await
         })
         .await;
+        let is_complete = report.tasks.iter().all(|(_, result)| result.is_ok());
+        if !is_complete {
+            trace::record_event(format_args!("the backup is incomplete: {report:?}"));
+        }
+        is_complete
     }
 
     /// Returns once `onesum restore` has succeeded.

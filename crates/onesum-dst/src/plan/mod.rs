@@ -9,6 +9,7 @@ mod fault;
 mod overload;
 mod phones;
 mod profiles;
+mod tasks;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::disaster::{Disaster, DisasterKind, EpochStart};
 pub use self::fault::{CloneDisk, Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
 pub use self::overload::OVERLOAD_START;
 pub use self::phones::{PhonePlan, SecondUpload};
+pub use self::tasks::{DiskLoss, TaskChange, TaskStep};
 use crate::network::{Host, draw_log_uniform};
 
 /// Store host `i` is in zone `i % ZONE_COUNT`, as are aggregator `i` and replica `i`.
@@ -37,6 +39,8 @@ const FIRST_OPERATOR_GROUP: u64 = 24;
 /// From this group on, the first two of each [`ROSTER_GROUP_INTERVAL`] have only [`Profile::RosterChanges`].
 const FIRST_ROSTER_GROUP: u64 = 32;
 const ROSTER_GROUP_INTERVAL: u64 = 16;
+/// The two groups after those have only [`Profile::TaskChanges`].
+const TASK_GROUP_OFFSETS: Range<u64> = 2..4;
 /// Two in three groups from this one on have a delegate, who reshapes the task.
 const FIRST_DELEGATE_GROUP: u64 = 35;
 const GROUP_SIZE: u64 = 50;
@@ -82,7 +86,9 @@ pub struct GroupPlan {
     pub store_count: usize,
     pub has_operator_scripts: bool,
     pub has_roster_scripts: bool,
-    /// Whether each seed requests a reshape.
+    /// If so, the prefix publishes a round of a created task, and none of the first.
+    pub has_task_scripts: bool,
+    /// Whether each seed requests a reshape, or has a script that changes the tasks.
     pub has_delegate: bool,
     /// Whether a reshape precedes the prefix's rounds. Its first round is then within one of the main round.
     pub has_prefix_reshape: bool,
@@ -102,6 +108,8 @@ pub struct SeedPlan {
     pub assignments: Vec<(Trigger, u64)>,
     /// The delegate's request.
     pub reshape: Option<Trigger>,
+    /// The script of [`Profile::TaskChanges`], beside which only `faults` apply.
+    pub task_steps: Vec<TaskStep>,
 }
 
 /// A family of fault schedules.
@@ -144,6 +152,8 @@ pub enum Profile {
     LostChanges,
     /// The owners replace and add replicas, and rotate their keys and the receipt key. No round may abort.
     RosterChanges,
+    /// Tasks are created, reshaped and retired. Disks are lost, and stale backups are restored.
+    TaskChanges,
 }
 
 /// When something happens.
@@ -195,7 +205,8 @@ impl GroupPlan {
             finished_round_count =
                 DESCRIPTOR_LOOKAHEAD - pending_round_count - 1 + delegate_rng.random_range(0..3);
         }
-        Self {
+        let plan = Self {
+            has_task_scripts: false,
             has_delegate,
             has_prefix_reshape,
             max_clients: u16::MAX.into(),
@@ -215,6 +226,24 @@ impl GroupPlan {
                 1 => ReplicaSet::FourOfSix,
                 _ => ReplicaSet::ThreeOfFour,
             },
+        };
+        match group_index >= FIRST_ROSTER_GROUP
+            && TASK_GROUP_OFFSETS.contains(&(group_index % ROSTER_GROUP_INTERVAL))
+        {
+            true => Self {
+                has_task_scripts: true,
+                has_delegate: true,
+                has_prefix: true,
+                has_prefix_reshape: false,
+                has_models: false,
+                finished_round_count: 0,
+                pending_round_count: 0,
+                initial_member_count: 0,
+                replica_set: [ReplicaSet::ThreeOfFour, ReplicaSet::FourOfSix]
+                    [group_index as usize % 2],
+                ..plan
+            },
+            false => plan,
         }
     }
 
@@ -238,6 +267,7 @@ impl GroupPlan {
             store_count: ZONE_COUNT,
             has_operator_scripts: false,
             has_roster_scripts: false,
+            has_task_scripts: false,
             has_delegate: false,
             has_prefix_reshape: false,
             replica_set: ReplicaSet::ThreeOfFour,
@@ -335,9 +365,10 @@ impl SeedPlan {
             (Profile::ZoneLoss, 6 * script_weight),
             (Profile::LostChanges, 8 * script_weight),
         ];
-        let profile = match group.has_roster_scripts {
-            true => Profile::RosterChanges,
-            false => choose_weighted(&mut rng, &profiles),
+        let profile = match (group.has_roster_scripts, group.has_task_scripts) {
+            (true, _) => Profile::RosterChanges,
+            (_, true) => Profile::TaskChanges,
+            _ => choose_weighted(&mut rng, &profiles),
         };
         let hostile_index =
             derive_rng(seed, "hostile replica", &[]).random_range(0..group.count_replicas());
@@ -347,6 +378,19 @@ impl SeedPlan {
             rng,
         };
         let mut faults = planner.draw_faults(profile);
+        if profile == Profile::TaskChanges {
+            return Self {
+                profile,
+                disaster: None,
+                epoch_start: None,
+                first_release: Trigger::AfterPrefix(Duration::ZERO),
+                phones: Vec::new(),
+                faults,
+                assignments: Vec::new(),
+                reshape: None,
+                task_steps: planner.draw_task_steps(),
+            };
+        }
         let keeps_results = !faults.iter().any(|fault| fault.kind.restores_stores());
         let mut phones = planner.draw_list(PHONES_PER_SEED, |planner| {
             (planner.draw_trigger(0.1), planner.draw_phone(keeps_results))
@@ -409,6 +453,7 @@ impl SeedPlan {
             phones,
             assignments,
             reshape: group.has_delegate.then(|| planner.draw_trigger(0.5)),
+            task_steps: Vec::new(),
         }
     }
 }

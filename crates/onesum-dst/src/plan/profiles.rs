@@ -30,6 +30,7 @@ impl Planner {
             Profile::RosterChanges => (0..4, vec![self.draw_roster_changes()]),
             Profile::ZoneLoss => (0..3, vec![self.draw_zone_loss()]),
             Profile::LostChanges => (0..3, vec![self.draw_lost_changes()]),
+            Profile::TaskChanges => return self.draw_list(0..5, Self::draw_task_fault),
             Profile::LostAssignment => return vec![self.draw_assignment_rollback()],
             Profile::UnseenRestore => return vec![self.draw_unseen_restore()],
             Profile::LostRevocation => return vec![self.draw_revocation_rollback()],

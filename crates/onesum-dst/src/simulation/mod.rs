@@ -5,6 +5,8 @@ mod gap_checker;
 mod load;
 mod prefix;
 mod seal_checker;
+mod task_checker;
+mod tasks;
 mod verdict;
 
 use std::pin::pin;
@@ -20,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::tasks::TaskState;
 use crate::cluster::{Cluster, supervise_aggregator};
 use crate::delegate::{Delegate, SEED_DIMENSIONS};
 use crate::devices::LongLivedDevice;
@@ -55,6 +58,7 @@ pub struct Simulation {
     events: Arc<Mutex<UnboundedReceiver<Event>>>,
     /// Keeps the prefix's full rounds from their release.
     release_delay: Mutex<Option<RuleGuard>>,
+    tasks: tokio::sync::Mutex<TaskState>,
 }
 
 /// A step did not end in time.
@@ -76,7 +80,11 @@ impl Simulation {
             tokio::spawn(supervise_aggregator(cluster.clone(), index));
         }
         let simulation = Self::new(cluster, Arc::new(events.into()));
-        if plan.has_prefix {
+        if plan.has_task_scripts {
+            let result =
+                apply_timeout("the prefix", RECOVERY_TIMEOUT, simulation.run_task_prefix());
+            result.await.unwrap_or_else(trace::record_violation);
+        } else if plan.has_prefix {
             let delay = Rule::Hosts(HostFault::DelayedRelease, plan.list_replicas());
             *simulation.release_delay.lock() = Some(simulation.cluster.network.add_rule(delay));
             let result = apply_timeout("the prefix", RECOVERY_TIMEOUT, simulation.run_prefix());
@@ -92,10 +100,11 @@ impl Simulation {
         let (plan, start) = (SeedPlan::draw(self.cluster.plan, seed), Instant::now());
         trace::record_event(format_args!("seed {seed} has the profile {}", plan.profile));
         trace::add_count(format!("seeds with the profile {}", plan.profile), 1);
-        if seed.is_multiple_of(OLD_KEY_SEED_INTERVAL) {
+        if seed.is_multiple_of(OLD_KEY_SEED_INTERVAL) && plan.profile != Profile::TaskChanges {
             *self.cluster.outdated_host.lock() = Some(Host::Aggregator(0));
         }
         match &plan.disaster {
+            None if plan.profile == Profile::TaskChanges => self.run_task_script(&plan).await,
             None => self.run_last_epoch(&plan, async {}).await,
             Some(disaster) => self.run_disaster(&plan, disaster).await,
         }
@@ -114,6 +123,7 @@ impl Simulation {
             delegate: Delegate::new(cluster.clone()),
             observer: Observer::new(cluster.clone()),
             release_delay: Mutex::default(),
+            tasks: Default::default(),
             events,
             scenario,
             cluster,
