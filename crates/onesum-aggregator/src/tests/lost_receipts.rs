@@ -65,12 +65,18 @@ async fn reboot_on_snapshot(
     let (kept, _) = obtain_receipt(cluster, &node).await;
     let snapshot = cluster.ledger.create_snapshot();
     let disks = cluster.take_replica_snapshots();
+    let volumes = Vec::from_iter(cluster.stores.iter().map(|store| store.create_snapshot()));
     let (of_open_round, device) = obtain_receipt(cluster, &node).await;
     cluster.close_round().await;
     let (of_next_round, _) = obtain_receipt(cluster, &node).await;
     stop_node(node).await;
 
     cluster.ledger.restore_snapshot(&snapshot);
+    if reverts_replicas {
+        // The next commit has deleted the snapshot's checkpoint, without which a node takes no upload.
+        (cluster.stores.iter().zip(&volumes))
+            .for_each(|(store, volume)| store.restore_snapshot(volume));
+    }
     for (replica, disk) in replicas.iter().zip(&disks) {
         if reverts_replicas {
             replica.roll_back(disk);

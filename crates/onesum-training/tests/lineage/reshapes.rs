@@ -375,7 +375,8 @@ fn each_sum_reaches_its_own_elements_through_two_pending_reshapes_and_a_recovery
         |run| run.train_reshaped(&LARGE),
         |run| run.train_shapes(&LARGE),
     ];
-    let sums: [(u64, &[(&str, &[usize])]); 8] = [
+    type Shapes<'a> = &'a [(&'a str, &'a [usize])];
+    let sums: [(u64, Shapes); 8] = [
         (1, &SMALL),
         (2, &MEDIUM),
         (3, &LARGE),
