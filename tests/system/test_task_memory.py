@@ -3,6 +3,7 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import onesum
 
 from deployment import DIMENSION, TIMEOUT_SECONDS, edit_file, wait_until
@@ -86,3 +87,49 @@ def test_an_ended_task_serves_its_result_beside_as_many_tasks_as_fit(create_depl
     deployment.start_service()
     assert not all(create_task(deployment, f"new-{index}") for index in range(60))
     assert deployment.create_client().audit_round(1, timeout=30).sum.tolist() == expected_sum
+
+
+def test_a_creation_counts_the_memory_that_a_reshaped_task_still_holds(create_deployment):
+    deployment = start_deployment(
+        create_deployment, "--memory-budget-mib", 2048, "--aggregators", 1
+    )
+    deployment.task = "old"
+    assert create_task(deployment, "old", 2_000_000)
+    deployment.reshape_task("--dimension=8")
+    deployment.close_rounds(1, 10)
+    deployment.reshape_task("--dimension=9")
+    # The runtime of `old` has the guarantee of 2,000,000 values until it restarts for the third spec.
+    if not create_task(deployment, "new", 2_000_000):
+        deployment.close_round(11)
+        wait_until(lambda: create_task(deployment, "new", 2_000_000), "new is created")
+    deployment.task = "new"
+    assert deployment.create_client().fetch_open_round().round_number == 1
+
+
+def test_readers_of_two_ended_tasks_do_not_interrupt_each_other(create_deployment):
+    deployment = start_deployment(
+        create_deployment, "--memory-budget-mib", 2048, "--aggregators", 1
+    )
+    [device], paths = deployment.enroll_devices(1), []
+    for deployment.task in ["old-0", "old-1"]:
+        assert create_task(deployment, deployment.task, 2_000_000)
+        client = deployment.create_client()
+        upload = client.prepare_upload(
+            device, np.zeros(2_000_000, np.int32), client.fetch_open_round()
+        )
+        paths.append(upload.path.split("/rounds/")[0] + "/rounds/1/outcome")
+        deployment.run_task_command("retire", deployment.task)
+        deployment.close_round(1)
+        wait_until(lambda: deployment.fetch_entry()["state"] == "ended", "the task has ended")
+    wait_until(lambda: create_task(deployment, "live", 2_000_000), "live is created")
+    assert all(create_task(deployment, f"small-{index}", 100_000) for index in range(4))
+    deployment.stop_nodes("aggregator")
+    deployment.start_service()
+
+    with ThreadPoolExecutor(20) as pool:
+        replies = list(pool.map(deployment.fetch_path, paths * 400))
+    # On a stalled host, one eviction can time out with a request of each reader.
+    interrupted_count = sum("restarting" in body for _, body in replies)
+    assert interrupted_count <= 20
+    for path in paths:
+        assert deployment.fetch_final_code(path) == "ok"

@@ -67,9 +67,10 @@ impl NodeContext {
         for task in specs {
             share = share.max(1.0 / count_slots(&self.staging_budget, task)? as f64);
         }
-        Ok(Guarantee {
+        let recorded = Guarantee {
             share,
             reserved_bytes: self.plan_task(trust, specs).compute_min_reservation(),
-        })
+        };
+        Ok((self.staging_budget).include_held_guarantee(trust.task.id(), recorded))
     }
 }

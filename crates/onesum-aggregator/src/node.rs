@@ -180,6 +180,7 @@ impl NodeContext {
             (staging.get_quota()).reserve_cache(memory_budget.compute_cache_bytes());
         }
         let task_id = trust.task.id();
+        staging.get_quota().set_task_id(task_id);
         let (ledger, blobs, quorum) = match name {
             None => (self.ledger.clone(), self.blobs.clone(), self.quorum.clone()),
             Some(_) => (

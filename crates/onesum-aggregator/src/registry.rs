@@ -5,6 +5,7 @@
 //! A runtime is never reused. Its successor has a new process id and reads the ledger anew, like a new process.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use onesum_state::StateError;
 use onesum_state::catalogue::{TaskRecord, list_deleted_tasks};
 use onesum_state::retry::RETRY_INTERVAL;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, OwnedMutexGuard, OwnedRwLockReadGuard, mpsc};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
@@ -45,6 +46,12 @@ const MAX_READ_ONLY_COUNT: usize = 4;
 /// How long a request waits for the runtime of an ended task, before it is told to retry.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long the requests in progress can delay the stop of an evicted runtime.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Delays the eviction of an ended task's runtime until it is dropped.
+type RequestGuard = OwnedRwLockReadGuard<()>;
+
 /// The hash of a URL key, so that the time of a lookup reveals no common prefix.
 type KeyHash = [u8; 32];
 
@@ -60,6 +67,10 @@ struct Shared {
     first: Arc<Entry>,
     later: RwLock<LaterTasks>,
     jobs: UnboundedSender<Job>,
+    /// Held from a start on demand until the runtimes that it evicts have stopped.
+    opening_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Notified after each start on demand.
+    task_opened: Notify,
 }
 
 #[derive(Default)]
@@ -73,6 +84,8 @@ struct LaterTasks {
 struct Entry {
     last_used: Mutex<Instant>,
     current: Mutex<Arc<RunningTask>>,
+    /// Each request of an ended task holds a read guard, and an eviction needs the write guard.
+    request_lock: Arc<tokio::sync::RwLock<()>>,
     /// Cancelled when the task leaves the registry.
     removed: CancellationToken,
 }
@@ -94,6 +107,8 @@ impl TaskRegistry {
             first: first.clone(),
             later: RwLock::default(),
             jobs,
+            opening_lock: Arc::default(),
+            task_opened: Notify::new(),
         }));
         registry.send_job(registry.clone().supervise_task(first));
         registry.send_job(registry.clone().follow_catalogue());
@@ -163,12 +178,15 @@ impl TaskRegistry {
 
     /// Returns the runtime that answers `path`. The first task answers for the catalogue, and for a path
     /// that names no task.
-    async fn select_task(&self, path: &str) -> RequestResult<Arc<RunningTask>> {
+    async fn select_task(
+        &self,
+        path: &str,
+    ) -> RequestResult<(Arc<RunningTask>, Option<RequestGuard>)> {
         let get_first = || self.0.first.current.lock().clone();
         let Some((url_key, rest)) = split_task_path(path)
             .filter(|(key, _)| !self.0.first.get_context().url_key.matches_segment(key))
         else {
-            return Ok(get_first());
+            return Ok((get_first(), None));
         };
         let find_id = || self.0.later.read().ids.get(&hash_url_key(url_key)).copied();
         if find_id().is_none() {
@@ -179,20 +197,35 @@ impl TaskRegistry {
         }
         let task_id = find_id().ok_or_else(|| self.reject_unrecorded_task(url_key, rest))?;
         if rest.starts_with(&CATALOGUE_PATH[1..]) {
-            return Ok(get_first());
+            return Ok((get_first(), None));
         }
-        let entry = self.0.later.read().entries.get(&task_id).cloned();
-        let entry = entry.map_or_else(|| self.open_on_demand(task_id), Ok)?;
+        let entry = self.find_or_open_entry(task_id).await?;
+        if !entry.get_context().is_read_only {
+            return Ok((entry.current.lock().clone(), None));
+        }
+        *entry.last_used.lock() = Instant::now();
+        let request_guard = entry.request_lock.clone().read_owned().await;
         let running = entry.current.lock().clone();
-        if entry.get_context().is_read_only {
-            *entry.last_used.lock() = Instant::now();
-            let _elapsed = timeout(
-                OPENING_TIMEOUT,
-                running.runtime.lifecycle.wait_until_started(),
-            )
-            .await;
+        let started = running.runtime.lifecycle.wait_until_started();
+        let _elapsed = timeout(OPENING_TIMEOUT, started).await;
+        Ok((running, Some(request_guard)))
+    }
+
+    /// Tasks start on demand one at a time, in request order. One start serves all requests that wait for `task_id`.
+    async fn find_or_open_entry(&self, task_id: TaskId) -> RequestResult<Arc<Entry>> {
+        let mut opening = pin!(self.0.opening_lock.clone().lock_owned());
+        loop {
+            let task_opened = self.0.task_opened.notified();
+            let entry = self.0.later.read().entries.get(&task_id).cloned();
+            if let Some(entry) = entry {
+                return Ok(entry);
+            }
+            tokio::select! {
+                biased;
+                () = task_opened => {}
+                guard = &mut opening => return self.open_on_demand(task_id, guard),
+            }
         }
-        Ok(running)
     }
 
     /// Answers the request for `path` under a `url_key` that no record has. The log may have deleted that task
@@ -228,7 +261,11 @@ impl TaskRegistry {
     }
 
     /// Starts a task that has ended, in place of those that have been idle longest, or one whose start has failed.
-    fn open_on_demand(&self, task_id: TaskId) -> RequestResult<Arc<Entry>> {
+    fn open_on_demand(
+        &self,
+        task_id: TaskId,
+        opening_guard: OwnedMutexGuard<()>,
+    ) -> RequestResult<Arc<Entry>> {
         let record = (self.0.node.find_record(task_id)).ok_or_else(crate::http::reject_route)?;
         let mut later = self.0.later.write();
         if let Some(entry) = later.entries.get(&task_id) {
@@ -249,9 +286,23 @@ impl TaskRegistry {
             .filter(|&(&id, entry)| id != task_id && entry.get_context().is_read_only);
         let mut others = Vec::from_iter(others.map(|(&id, entry)| (*entry.last_used.lock(), id)));
         others.sort();
-        (others.iter().rev().skip(max_other_count))
-            .filter_map(|(_, id)| later.entries.remove(id))
-            .for_each(|idle| idle.stop(&self.0.node));
+        let evicted = (others.iter().rev().skip(max_other_count))
+            .filter_map(|(_, id)| later.entries.remove(id));
+        let evicted = Vec::from_iter(evicted);
+        if !evicted.is_empty() {
+            // The new runtime must not fill its caches before the evicted ones have stopped.
+            let write_guard = entry.request_lock.clone().try_write_owned();
+            let (node, deadline) = (self.0.node.clone(), Instant::now() + EVICTION_TIMEOUT);
+            self.send_job(async move {
+                for other in evicted {
+                    let _guard_or_elapsed = timeout_at(deadline, other.request_lock.write()).await;
+                    other.stop(&node);
+                }
+                drop((write_guard, opening_guard));
+                Ok(())
+            });
+        }
+        self.0.task_opened.notify_waiters();
         Ok(entry)
     }
 
@@ -336,6 +387,7 @@ impl Entry {
         Arc::new(Self {
             last_used: Mutex::new(Instant::now()),
             current: Mutex::new(RunningTask::new(node, &context, &removed)),
+            request_lock: Arc::default(),
             removed,
         })
     }
@@ -386,8 +438,8 @@ impl RunningTask {
 }
 
 async fn route_request(State(registry): State<TaskRegistry>, request: Request) -> Response {
-    let running = match registry.select_task(request.uri().path()).await {
-        Ok(running) => running,
+    let (running, _request_guard) = match registry.select_task(request.uri().path()).await {
+        Ok(selected) => selected,
         Err(error) => {
             return registry
                 .0

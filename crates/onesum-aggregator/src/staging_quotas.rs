@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use onesum_protocol::TaskId;
 use parking_lot::Mutex;
 
 use crate::config::StagingConfig;
@@ -55,6 +56,7 @@ struct Accounts {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
+    task_id: Option<TaskId>,
     /// What the budget has had no room for so far.
     missing_guarantee: Option<Guarantee>,
     /// The cached results of a task that has ended.
@@ -136,6 +138,17 @@ impl StagingBudget {
         )
     }
 
+    /// Returns the greater of `recorded` and the guarantee that the runtime of `task_id` holds. A runtime keeps
+    /// the guarantee of its earlier specs until it restarts for a reshape.
+    pub fn include_held_guarantee(&self, task_id: TaskId, recorded: Guarantee) -> Guarantee {
+        (self.accounts.lock().by_id.values())
+            .filter(|one| one.task_id == Some(task_id))
+            .fold(recorded, |greatest, one| Guarantee {
+                share: greatest.share.max(one.guaranteed_share),
+                reserved_bytes: greatest.reserved_bytes.max(one.min_reserved_bytes),
+            })
+    }
+
     /// Returns the share that `guarantees` and `further_bytes` take.
     pub fn compute_share(&self, guarantees: &[Guarantee], further_bytes: u64) -> f64 {
         let reserved_bytes: u64 = guarantees.iter().map(|one| one.reserved_bytes).sum();
@@ -181,6 +194,11 @@ impl StagingBudget {
 }
 
 impl StagingQuota {
+    /// Records the owner of this quota for [`StagingBudget::include_held_guarantee`].
+    pub fn set_task_id(&self, task_id: TaskId) {
+        self.budget.accounts.lock().get_mut(self.id).task_id = Some(task_id);
+    }
+
     /// Gives the task its guarantee, unless it has that. Fails while the other tasks' guarantees leave no room.
     /// The result does not depend on the uploads in progress.
     pub fn acquire_guarantee(&self) -> Result<()> {
