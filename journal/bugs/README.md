@@ -7,8 +7,10 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [abandon-replaces-migrated-task](abandon-replaces-migrated-task.md): Abandoning the rounds of a restored ledger replaced the task
 - [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
 - [abort-remedy-names-no-task](abort-remedy-names-no-task.md): The remedy for lost checkpoints named no task
+- [aborted-round-stalls-deterministic-fleet](aborted-round-stalls-deterministic-fleet.md): One aborted round stalls a fleet with deterministic training (open)
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
 - [accepted-reshape-stops-service](accepted-reshape-stops-service.md): An accepted reshape stopped the service
+- [accepted-task-waits-for-shrunk-task](accepted-task-waits-for-shrunk-task.md): After two reshapes, a created task had no memory
 - [adaptive-clip-norm-collapses](adaptive-clip-norm-collapses.md): Adaptive clipping drove the clip norm to zero
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
 - [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
@@ -60,6 +62,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [clients-take-all-descriptors](clients-take-all-descriptors.md): Clients took the descriptors of an aggregator's own calls
 - [clipping-erases-update](clipping-erases-update.md): Clipping turned a very large update into zeros
 - [close-before-ratchet](close-before-ratchet.md): Eight early closes stopped a task for good
+- [close-cuts-planned-duration](close-cuts-planned-duration.md): `close` still moved later deadlines if the trainer planned long rounds
 - [close-keeps-mistyped-duration](close-keeps-mistyped-duration.md): A round's mistyped duration passed to every later round
 - [close-shortens-planned-round](close-shortens-planned-round.md): `onesum close` moved later deadlines earlier if the trainer set durations
 - [colluding-members-reveal-update](colluding-members-reveal-update.md): Colluding members, or a model of its own, reveal a device's update (open)
@@ -88,6 +91,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [decoding-ignores-model-clip-norm](decoding-ignores-model-clip-norm.md): Decoding without the model gave a scaled mean
 - [default-precision-moves-untouched-weights](default-precision-moves-untouched-weights.md): The guide's defaults moved weights that no device had changed
 - [default-task-wraps-sum](default-task-wraps-sum.md): Accepted uploads wrapped the default task's sum
+- [deferred-client-gives-up-early](deferred-client-gives-up-early.md): A Python client from an outage gave up a named round after 15 s
 - [delegate-raises-norm-bound](delegate-raises-norm-bound.md): A delegate could raise the first task's norm bound without limit
 - [device-ignores-policy-after-recovery](device-ignores-policy-after-recovery.md): After a recovery from a backup, devices never fetched the new policy
 - [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
@@ -105,6 +109,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [drill-store-halts-live-task](drill-store-halts-live-task.md): One aggregator with a drill's store URL halted the live task
 - [drill-supersedes-starting-aggregators](drill-supersedes-starting-aggregators.md): A drill took the task from aggregators that were still starting
 - [drill-takes-over-task](drill-takes-over-task.md): A restore drill stopped the live task
+- [dropped-task-check-denies-published-round](dropped-task-check-denies-published-round.md): `check` called a dropped task's published round aborted
 - [earlier-backup-hides-lost-revocation](earlier-backup-hides-lost-revocation.md): A backup from before a recovery hid the loss of a later revocation
 - [earlier-build-runs-after-migrate](earlier-build-runs-after-migrate.md): Aggregators of commit 650c5a4 ran on a migrated ledger
 - [earlier-epoch-snapshot-outranks-marks](earlier-epoch-snapshot-outranks-marks.md): A snapshot from before a recovery superseded the marks
@@ -122,6 +127,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [enclave-rollback-installs-new-binary](enclave-rollback-installs-new-binary.md): The rollback of an enclave upgrade installed the new binary
 - [ended-first-task-blocks-repair](ended-first-task-blocks-repair.md): After the first task's end, a joined replica was repairing for good
 - [ended-task-forgets-expiry](ended-task-forgets-expiry.md): An ended task reported its expired results as lost
+- [ended-task-keeps-its-name](ended-task-keeps-its-name.md): The name of an ended task was refused for some seconds
+- [ended-tasks-evict-each-other](ended-tasks-evict-each-other.md): Readers of two ended tasks stopped each other's runtimes
 - [enlarged-archive-blocks-restore](enlarged-archive-blocks-restore.md): An enlarged archive blocked the restore
 - [enrolment-client-ignores-policy](enrolment-client-ignores-policy.md): Enrolment accepted a retired authority and a revoked certificate
 - [error-without-problem-document](error-without-problem-document.md): Four replies broke the HTTP API's rules
@@ -164,6 +171,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [flower-threaded-mod-skips-guard](flower-threaded-mod-skips-guard.md): A mod with a thread disabled the check that `OnesumMod` is first
 - [flower-threshold-ignores-stragglers](flower-threshold-ignores-stragglers.md): The threshold of `FaultTolerantFedAvg` ignored nodes that missed the deadline
 - [flower-trailing-frozen-tensor-is-refused](flower-trailing-frozen-tensor-is-refused.md): With a `clip_norm`, a Flower list `[trained, frozen]` of equal shapes was refused
+- [flower-weightless-reply-fills-floor](flower-weightless-reply-fills-floor.md): Flower nodes without data filled the floor
 - [flower-wrapped-momentum-ends-run](flower-wrapped-momentum-ends-run.md): An aborted first round ended a run whose strategy wraps the legacy `FedAvgM`
 - [follower-ends-at-failed-download](follower-ends-at-failed-download.md): A waiting Python follower could end silently
 - [forced-recovery-erases-last-certificate](forced-recovery-erases-last-certificate.md): A recovery erased the only copy of the last certificate
@@ -213,6 +221,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [join-round-raises-when-late](join-round-raises-when-late.md): The manual's device raised for a late update
 - [joined-aggregators-get-no-uploads](joined-aggregators-get-no-uploads.md): Without zones, HAProxy sent joined aggregators no uploads
 - [joined-node-trusts-retired-authority](joined-node-trusts-retired-authority.md): A joined aggregator kept trusting the retired TLS authority
+- [killed-task-change-blocks-recovery](killed-task-change-blocks-recovery.md): A temporary file of `onesum task` blocked every recovery
 - [kotlin-freed-buffer](kotlin-freed-buffer.md): Kotlin: the collector freed a buffer during a native call
 - [kotlin-invalid-reply-count](kotlin-invalid-reply-count.md): One misrouted URL ended a mobile upload
 - [kotlin-overload-resends](kotlin-overload-resends.md): Each `overloaded` cost a phone a whole body, on the same route
@@ -269,6 +278,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [migrated-reshape-blocks-check-ins](migrated-reshape-blocks-check-ins.md): A reshape of a migrated task locked out new clients
 - [migrated-revocations-are-unprotected](migrated-revocations-are-unprotected.md): `restore` silently lost revocations from before `migrate`
 - [migration-after-0-3-publishes-twice](migration-after-0-3-publishes-twice.md): A task that release 0.3 had migrated still got a second ratchet
+- [migration-fails-under-systemd](migration-fails-under-systemd.md): The migration from 0.5.0 could not finish under systemd's users
 - [misrouted-url-ends-outage-wait](misrouted-url-ends-outage-wait.md): One stale URL turned an outage into a refusal in Python
 - [missing-mount-displaces-directory](missing-mount-displaces-directory.md): A missing mount displaced the intact directory, and a recoverable round was aborted
 - [mixed-fleet-never-ends-wait](mixed-fleet-never-ends-wait.md): A mixed fleet did not end the wait after a reboot
@@ -475,6 +485,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [round-closes-inside-reserved-window](round-closes-inside-reserved-window.md): A round closed inside a granted upload window
 - [running-finalizer-skips-reboot-wait](running-finalizer-skips-reboot-wait.md): A running finalizer skipped the wait after a reboot
 - [same-tensors-twice](same-tensors-twice.md): Equal tensors joined a second round or task
+- [schema-raises-pinned-bound](schema-raises-pinned-bound.md): A larger `clip` or `max_weight` raised the first task's bound
 - [scrub-revives-expired-results](scrub-revives-expired-results.md): `repair --scrub` brought expired results back
 - [sealed-round-skips-reboot-wait](sealed-round-skips-reboot-wait.md): A sealed round skipped the wait after a reboot
 - [second-recovery-reuses-rounds](second-recovery-reuses-rounds.md): Two recoveries from one copy used the same round numbers
@@ -483,6 +494,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
 - [second-tls-rotation-cuts-off-balancer](second-tls-rotation-cuts-off-balancer.md): A second TLS rotation cut off both load balancers
 - [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
+- [seed-700282](seed-700282.md): The simulation reported that a backup did not bring back an outcome
+- [seed-701905](seed-701905.md): A round got no result with one replica's disk full and another replica cloned
+- [seed-701959](seed-701959.md): Devices failed with `stale_round_keys` while the ledger refused writes
 - [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
 - [server-wheel-builds-test-enclave](server-wheel-builds-test-enclave.md): The package onesum-server could not be installed
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints

@@ -18,7 +18,7 @@ use url::Url;
 
 use crate::access::ClusterAccess;
 use crate::error::Result;
-use crate::ledger::{LinkRecord, Versioned, keys, read_map};
+use crate::ledger::{LinkRecord, Schedule, Versioned, keys, read_map};
 use crate::policy_inbox::PolicyInbox;
 use crate::replica_addresses::ReplicaAddresses;
 
@@ -129,7 +129,10 @@ impl ClusterAccess {
                 return Ok(BTreeMap::new());
             };
             let document = chain.to_bytes();
+            // A node writes nothing beside the ledger of an earlier release.
             if let Some(guard) = guard.clone()
+                && (ledger.get(keys::SCHEDULE).await?)
+                    .is_some_and(|record| Versioned::<Schedule>::decode(&record).is_ok())
                 && let Err(error) = run_blocking(move || guard.apply_chain(&document)).await
             {
                 tracing::warn!(%error, "cannot store the policy");
