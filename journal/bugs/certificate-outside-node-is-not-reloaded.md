@@ -6,7 +6,7 @@
 
 **Cause.** A Landlock rule for a file belongs to its inode.
 
-**Fix.** The node may also read the directory of each TLS file, and that of its link's target, unless that is in the host's directory or contains it.
+**Fix.** The node may also read the directory of each TLS file, and that of its link's target, unless that is in the host's directory or contains it, or is [not dedicated to certificates](certificate-directory-exposes-authority.md).
 
 **Cost.** A compromised node can read the other files in those directories. A certificate in a directory above the host's still needs a restart.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The plan came from the deployment file, which `remove-store` does not change.
 
-**Fix.** The plan omits each store that the backup's map has removed. A store that was removed after the backup is still planned, so take a backup after `remove-store`.
+**Fix.** The plan omits each store that the backup's map has removed. A store that was removed after the backup needs [`--without-store`](rebuild-formats-store-removed-later.md).
 
 **Cost.** None.
 

@@ -1,6 +1,8 @@
 """Hosts are moved, replaced and updated after changes that the deployment file does not show."""
 
 import shutil
+import socket
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -76,6 +78,34 @@ def test_the_address_of_a_replacement_is_corrected(create_deployment):
     deployment.run_change("replace-host", "h2", "--address", "127.16.3.20")
     wait_for_moved_hosts(deployment)
     assert deployment.run_etcdctl("member", "list").count("started") == 3
+
+
+def test_a_replacement_without_an_address_withdraws_an_earlier_one(create_deployment):
+    deployment = start_hosts(create_deployment, "127.16.22")
+    lose_host(deployment, "h2")
+    kill_waiting_command(deployment, "replace-host", "h2", "--address", "127.16.22.200")
+    kill_waiting_command(deployment, "replace-host", "h2")
+    for path in (deployment.directory / "hosts").glob("*/addresses.toml"):
+        assert "127.16.22.200" not in path.read_text()
+    deployment.run_change("replace-host", "h2")
+    wait_for_moved_hosts(deployment)
+    assert deployment.run_etcdctl("member", "list").count(", started") == 3
+
+
+def test_another_listener_does_not_count_as_a_replacement(create_deployment):
+    hosts = format_hosts([*HOST_ROLES, ["aggregator"]], "127.16.21")
+    deployment = create_deployment(hosts=hosts, deployment_type=SupervisedDeployment)
+    first_url = urlsplit(deployment.start_service().get_url("aggregator-3"))
+    lose_host(deployment, "h7")
+    deployment.run_change("replace-host", "h7", "--address", "127.16.21.20")
+    wait_for_moved_hosts(deployment)
+    lose_host(deployment, "h7")
+    arguments = ["h7", "--address", first_url.hostname]
+    with socket.create_server((first_url.hostname, first_url.port)):
+        output = deployment.run("replace-host", deployment.directory, *arguments, exit_code=2)
+    assert "the port of aggregator-3 is in use" in output
+    deployment.run_change("replace-host", *arguments)
+    wait_for_moved_hosts(deployment)
 
 
 @pytest.mark.parametrize("step", ["--activate", "--retire"])

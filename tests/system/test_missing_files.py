@@ -64,6 +64,25 @@ def test_repair_fails_for_each_new_loss_until_it_is_restored_or_accepted(start_d
     deployment.expect_refusal("repair", "rounds 4 to 4 of the task german")
 
 
+def test_repair_reports_another_loss_of_restored_files(start_deployment):
+    deployment = start_deployment()
+    deployment.create_schema_task()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.finish_rounds("german", 2)
+    later_backup = deployment.root / "later-backup"
+    deployment.run_admin("backup", later_backup)
+
+    deployment.replace_stores()
+    deployment.run_admin("restore", deployment.backup)
+    deployment.run_admin("repair", "--accept-lost-results")
+    deployment.run_admin("restore", later_backup)
+    deployment.run_admin("repair")
+
+    deployment.replace_stores()
+    deployment.run_admin("restore", deployment.backup)
+    deployment.expect_refusal("repair", "rounds 1 to 2 of the task german")
+
+
 def test_a_schema_that_is_lost_with_the_ledger_is_reported_and_replaced(start_deployment):
     deployment = start_deployment()
     deployment.run_admin("backup", deployment.backup)

@@ -105,6 +105,27 @@ def test_a_rebuild_omits_a_removed_store(create_deployment):
     deployment.fill_round(1)
 
 
+def test_a_rebuild_omits_a_store_that_is_declared_lost(create_deployment):
+    deployment = start_hosts(create_deployment, "127.14.21")
+    deployment.run_change("add-store", "--host", "h9", "--address", "127.14.21.10", "--zone", "a")
+    deployment.wait_for_stores([*STORE_NAMES, "store-3"])
+    round_number = deployment.abort_round()
+    deployment.run_admin("backup", deployment.backup)
+    deployment.run_admin("remove-store", "store-3")
+    deployment.stop_host(deployment.root / "h9")
+    deployment.host_directories.remove(deployment.root / "h9")
+    lose_hosts(deployment)
+    for name in "h0", "h1", "h2":
+        deployment.update_host(name)
+    arguments = ["--backup", deployment.backup]
+    output = deployment.run("recover", deployment.directory, *arguments, exit_code=1)
+    assert "--without-store store-3" in output
+    deployment.run_change("recover", *arguments, "--without-store", "store-3")
+    deployment.wait_for_round(FIRST_RECOVERED_ROUND)
+    deployment.wait_for_stores(STORE_NAMES)
+    assert deployment.fetch_final_code(f"rounds/{round_number}/outcome") == "ok"
+
+
 def test_a_repeated_replacement_keeps_the_new_etcd_member(create_deployment):
     deployment = start_hosts(create_deployment, "127.14.7")
     deployment.stop_host(deployment.root / "h2")

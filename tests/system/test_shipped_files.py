@@ -153,6 +153,32 @@ def test_a_certificate_outside_the_nodes_directory_is_reloaded(create_deployment
         )
 
 
+@pytest.mark.parametrize("secret_name", ["authority/key.pem", "platform.key", "deployment.toml"])
+def test_a_certificates_directory_exposes_no_secret(create_deployment, secret_name):
+    """A renewal points the link at the secret, which shows whether the node can read it."""
+    deployment = create_deployment("--tls")
+    link, address = deployment.root / "other/link.pem", urlsplit(deployment.get_url("aggregator-0"))
+    first_path = issue_certificate(deployment, link.with_name("first.pem"))
+    secret_path = issue_certificate(deployment, link.parent / secret_name)
+    link.symlink_to(first_path)
+    edit_file(deployment.get_config(), r'"server\.(pem|key)"', f'"{link}"')
+    deployment.start_service()
+    link.with_name("next").symlink_to(secret_path)
+    link.with_name("next").rename(link)
+
+    def is_served(path):
+        return ssl.get_server_certificate((address.hostname, address.port)) in path.read_text()
+
+    wait_until(
+        lambda: (
+            is_served(secret_path) or "Permission denied" in deployment.read_log("aggregator-0")
+        ),
+        "the aggregator has tried to reload its certificate",
+    )
+    assert is_served(first_path)
+    assert "needs a restart" in deployment.read_log("aggregator-0")
+
+
 def test_a_supervisor_outlasts_a_failed_write_of_its_process_list(create_deployment):
     deployment = create_deployment()
     obstacle = deployment.directory / "processes.json"

@@ -128,16 +128,23 @@ impl VerifiedLedger<'_> {
             rounds: group_rounds(rounds.clone()),
             schemas: schemas.clone(),
         };
-        if missing == MissingFiles::default() {
-            return Ok(None);
-        }
         let accepted = (ledger.get(ACCEPTED_LOSSES_KEY).await?)
             .and_then(|record| MissingFiles::from_bytes(&record.value).ok())
             .unwrap_or_default();
-        rounds.retain(|round| !accepted.rounds.iter().any(|range| range.contains(round)));
-        schemas.retain(|digest, _| !accepted.schemas.contains_key(digest));
-        if lost_results == LostResults::Accept {
-            let record = Transaction::new().put(ACCEPTED_LOSSES_KEY, missing.to_bytes());
+        // A file that is present again leaves the record, so that another loss of it is reported.
+        let is_accepted =
+            |round: &RoundNumber| accepted.rounds.iter().any(|range| range.contains(round));
+        let still_missing = MissingFiles {
+            rounds: group_rounds(rounds.extract_if(.., is_accepted).collect()),
+            schemas: (schemas.extract_if(.., |digest, _| accepted.schemas.contains_key(digest)))
+                .collect(),
+        };
+        let next_accepted = match lost_results {
+            LostResults::Accept => missing,
+            LostResults::Refuse => still_missing,
+        };
+        if next_accepted != accepted {
+            let record = Transaction::new().put(ACCEPTED_LOSSES_KEY, next_accepted.to_bytes());
             let _has_no_condition = ledger.commit(record).await?;
         }
         let rounds = group_rounds(rounds);

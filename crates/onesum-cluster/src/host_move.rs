@@ -4,9 +4,11 @@
 //! The deployment file changes last, so the commands can be repeated.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::time::{Duration, Instant};
 
 use onesum_admin::{Admin, ConfigurationChange, StoreChange};
+use onesum_fs::ignore_not_found;
 use onesum_state::ClusterAccess;
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::{
@@ -81,6 +83,7 @@ impl Deployment {
             None => (self.spec.clone(), lost.clone()),
         };
         self.check_resolvable(&nodes[0].host)?;
+        let record = format!("{} {}\n", lost[0].host.address, nodes[0].host.address);
         self.read_owner_keys(options.owner_key_files)?;
         let (mut access, _key_file) = self.configure_access()?;
         let admin = Admin::connect(&access).await?;
@@ -93,7 +96,12 @@ impl Deployment {
                 .filter(|node| node.role != Role::Store || self.serves_store(node, &map)),
         );
         // The new host of an interrupted call keeps its etcd member and its certificates.
-        let is_started = self.has_started_replacement(&nodes).await?;
+        let record_path =
+            (self.authority_directory).join(format!("{}{name}", layout::REPLACEMENT_FILE_PREFIX));
+        let earlier_record = ignore_not_found(fs::read(&record_path))
+            .map_err(files::map_io_error("read", &record_path))?;
+        let has_record = earlier_record.as_deref() == Some(record.as_bytes());
+        let is_started = has_started_replacement(&nodes, has_record).await?;
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
             let (endpoints, peer_url) =
                 announce_etcd_member(&admin, &mut access, &spec, member).await?;
@@ -114,9 +122,12 @@ impl Deployment {
         if !is_started {
             (lost.iter()).try_for_each(|node| self.open_certificate_records().revoke_node(node))?;
             self.write_lost_nodes(&spec, &nodes)?;
+            files::write_file(&record_path, &record, Mode::Public)?;
+            files::sync_filesystem(&self.directory)?;
         }
         let mut names = vec![name.to_owned()];
-        if moved.is_some() {
+        // An interrupted call may have given the hosts another address.
+        if moved.is_some() || earlier_record.is_some() {
             names = self.write_address_lists(&spec, &nodes)?;
         }
         (options.request_step)(OperatorStep::UpdateHosts(&names));
@@ -128,6 +139,7 @@ impl Deployment {
                 move_store(&access, node, zone, true).await?;
             }
         }
+        fs::remove_file(&record_path).map_err(files::map_io_error("remove", &record_path))?;
         self.replace_spec(spec)?;
         // This restarts the etcd members, which needs the new one for a quorum.
         self.publish_policy(options, |_| ()).await
@@ -176,23 +188,6 @@ impl Deployment {
             );
         }
         is_served
-    }
-
-    /// Whether one of `nodes` runs at its new address. Fails unless an earlier call has begun to replace that node.
-    async fn has_started_replacement(&self, nodes: &[Placement]) -> Result<bool, ClusterError> {
-        let records = self.open_certificate_records();
-        for node in nodes {
-            let (name, address) = (node.get_name(), &node.host.address);
-            if !is_listening((address.as_str(), node.port)).await {
-                continue;
-            } else if (records.list_recorded(&name)?).is_disjoint(&records.list_revoked()?) {
-                return Err(ClusterError::InvalidOption(format!(
-                    "the port of {name} is in use at {address}; stop that host and empty its directory first"
-                )));
-            }
-            return Ok(true);
-        }
-        Ok(false)
     }
 
     fn write_lost_nodes(
@@ -319,6 +314,26 @@ impl Deployment {
         }
         Ok(Vec::from_iter(names))
     }
+}
+
+/// Whether one of `nodes` runs at its new address. That is an error without `has_record`, which says that an
+/// interrupted call has revoked the lost host's certificates and written the files for this address.
+async fn has_started_replacement(
+    nodes: &[Placement],
+    has_record: bool,
+) -> Result<bool, ClusterError> {
+    for node in nodes {
+        let (name, address) = (node.get_name(), &node.host.address);
+        if !is_listening((address.as_str(), node.port)).await {
+            continue;
+        } else if !has_record {
+            return Err(ClusterError::InvalidOption(format!(
+                "the port of {name} is in use at {address}; stop that host and empty its directory first"
+            )));
+        }
+        return Ok(true);
+    }
+    Ok(false)
 }
 
 /// Lets aggregators and `access` use the client URL of `member` in `spec` beside the old ones. Returns the

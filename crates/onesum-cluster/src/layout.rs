@@ -56,6 +56,8 @@ pub const JOIN_ISSUER_KEY_FILE: &str = "join-issuer.key";
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// In the authority's directory: the last request that `onesum recover` has signed.
 pub const RECOVERY_FILE: &str = "recovery.bin";
+/// In the authority's directory, before a host's name: the old and new address of an unfinished `onesum replace-host`.
+pub(crate) const REPLACEMENT_FILE_PREFIX: &str = "replacement-of-";
 /// In the authority's directory: the chain after the last change of the roster or the policy.
 pub const CHAIN_FILE: &str = "chain.bin";
 /// In the authority's directory: the replicas' state and the tasks' records after the last change of a task.

@@ -104,6 +104,21 @@ impl Deployment {
         .max()
     }
 
+    /// Renames each undelivered permit of a recovery from which its replica was absent, so that a roster change's
+    /// permit does not replace it.
+    pub(crate) fn preserve_missed_recoveries(&self) -> Result<(), ClusterError> {
+        let paths = self.list_node_paths(Role::Enclave, layout::PERMIT_REQUEST_FILE);
+        for (index, path) in (0..).zip(&paths) {
+            let has_missed =
+                |held: LinkRequest| held.to_proposal().absent_indexes().contains(&index);
+            if read_request(path).is_ok_and(has_missed) {
+                fs::rename(path, path.with_file_name(layout::MISSED_RECOVERY_FILE))
+                    .map_err(files::map_io_error("rename", path))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Completes the ledger's pending link `request`, which is in the file `request_path`, and returns the trust with
     /// that link. On separate hosts it adds that file to the replicas' updates, calls `request_permits`, and waits for
     /// up to [`PERMIT_TIMEOUT`].
@@ -119,15 +134,8 @@ impl Deployment {
         }
         let bytes = fs::read(request_path).map_err(files::map_io_error("read", request_path))?;
         let paths = self.list_node_paths(Role::Enclave, layout::PERMIT_REQUEST_FILE);
-        for (index, path) in (0..).zip(&paths) {
-            let has_missed =
-                |held: LinkRequest| held.to_proposal().absent_indexes().contains(&index);
-            if matches!(request, LinkRequest::RosterChange { .. })
-                && read_request(path).is_ok_and(has_missed)
-            {
-                fs::rename(path, path.with_file_name(layout::MISSED_RECOVERY_FILE))
-                    .map_err(files::map_io_error("rename", path))?;
-            }
+        if matches!(request, LinkRequest::RosterChange { .. }) {
+            self.preserve_missed_recoveries()?;
         }
         files::replace_files(&paths, &bytes, Mode::Public)?;
         request_permits(request_path);

@@ -28,13 +28,21 @@ impl Deployment {
         }
         self.read_owner_keys(&options.owner_key_files)?;
         let manifest = BackupManifest::read_from(backup, &self.trust.task)?;
-        // `onesum remove-store` does not change the deployment file. A store that is newer than the backup stays.
+        // `onesum remove-store` does not change the deployment file. A store that is newer than the backup stays,
+        // unless it is declared lost.
         let mut spec = self.spec.clone();
         spec.topology.nodes.retain(|node| {
             let id = node.get_store_id();
             let is_removed =
                 |map: &ClusterMap| id < map.next_store_id && !map.stores.contains_key(&id);
-            node.role != Role::Store || !manifest.map.as_ref().is_some_and(is_removed)
+            let is_omitted = options.lost_store_ids.contains(&id)
+                || manifest.map.as_ref().is_some_and(is_removed);
+            node.role != Role::Store || !is_omitted
+        });
+        // The new map has none of the lost stores.
+        let mut options = options.clone();
+        (options.lost_store_ids).retain(|id| {
+            !(self.spec.topology.select_nodes(Role::Store)).any(|node| node.get_store_id() == *id)
         });
         let plan = build_storage_plan(
             &spec,
@@ -47,6 +55,10 @@ impl Deployment {
         let cluster_id = ClusterId::generate(&mut rand::rng());
         match Admin::create(access).await?.format(&plan, cluster_id).await {
             Ok(_) | Err(AdminError::OtherMap) => {}
+            Err(error @ AdminError::Label { id, .. }) => {
+                tracing::warn!("if {id} was removed, repeat the command with --without-store {id}");
+                return Err(error.into());
+            }
             Err(error) => return Err(error.into()),
         }
         let restore_backup = async || {
@@ -74,7 +86,7 @@ impl Deployment {
                     .map(|(id, store)| (*id, store.address.clone()))
                     .collect(),
             },
-            false => self.recover(program, options, request_permits).await?,
+            false => self.recover(program, &options, request_permits).await?,
         };
         for (id, address) in
             (report.excluded_stores).extract_if(.., |(_, address)| addresses.contains(address))

@@ -154,7 +154,31 @@ fn list_renewal_directories(path: &Path) -> Vec<PathBuf> {
         [path, &target].map(|path| fs::canonicalize(onesum_fs::get_parent_directory(path)));
     (directories.into_iter().flatten())
         .filter(|one| !one.starts_with(&host_directory) && !host_directory.starts_with(one))
+        .filter(|one| {
+            let is_dedicated = is_dedicated_directory(one);
+            if !is_dedicated {
+                tracing::warn!(
+                    "a replacement of {} needs a restart, because {} has subdirectories or a deployment's files",
+                    path.display(),
+                    one.display()
+                );
+            }
+            is_dedicated
+        })
         .collect()
+}
+
+/// Whether `directory` is neither an authority's nor a replica's, and has no subdirectory, which a rule would also
+/// cover. The versions of a Kubernetes volume, whose names start with `..`, do not count.
+fn is_dedicated_directory(directory: &Path) -> bool {
+    let is_permitted = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        name != layout::DEPLOYMENT_FILE
+            && name != layout::PLATFORM_SECRET_FILE
+            && (name.as_encoded_bytes().starts_with(b"..")
+                || entry.file_type().is_ok_and(|kind| !kind.is_dir()))
+    };
+    fs::read_dir(directory).is_ok_and(|mut entries| entries.all(|one| one.is_ok_and(is_permitted)))
 }
 
 /// Lists the directories in which `config` lets the cluster map put a store.

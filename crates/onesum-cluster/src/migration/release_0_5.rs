@@ -206,6 +206,7 @@ impl Deployment {
         if !self.spec.topology.has_separate_hosts() {
             return self.write_local_permits(&file.request);
         }
+        self.preserve_missed_recoveries()?;
         for path in self.list_node_paths(Role::Enclave, layout::PERMIT_REQUEST_FILE) {
             writes.replace_file(&path, file.to_bytes(), Mode::Public)?;
         }

@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use onesum_cluster::{Enroller, MigrationWrite};
+use onesum_log::RecoveryBase;
 use onesum_protocol::{Document, Receipt, RoundNumber, Trust};
+use onesum_quorum::LinkRequest;
 use onesum_testing::find_program;
 
 use super::crashes::crash_after_each_write;
@@ -187,6 +189,39 @@ async fn open_rounds_continue_on_separate_hosts_of_which_one_is_updated_late() {
     fixture.start_hosts();
     check_open_round(&fixture, 3).await;
     check_stored_data(&fixture);
+}
+
+#[test]
+fn an_undelivered_recovery_permit_outlasts_the_migration() {
+    let bytes = std::fs::read(
+        extract_release("recovered")
+            .workspace
+            .resolve("task/authority/recovery.bin"),
+    );
+    let mut request = LinkRequest::from_bytes(&bytes.unwrap()).unwrap();
+    let LinkRequest::Recovery {
+        base: RecoveryBase::State { absent_indexes, .. },
+        ..
+    } = &mut request
+    else {
+        panic!("the fixture has no recovery");
+    };
+    *absent_indexes = vec![3];
+
+    let fixture = extract_release("hosts");
+    let workspace = &fixture.workspace;
+    let directory = workspace.resolve("task/hosts/host-g/enclave-3");
+    let path = directory.join("permit-request.bin");
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(&path, request.to_bytes()).unwrap();
+    let start_nodes = |host: &String| start_storage_nodes(workspace, host);
+    let _nodes = Vec::from_iter(fixture.hosts.iter().flat_map(start_nodes));
+    let _migration = spawn_command(workspace, "migrate task");
+    wait_until("the roster change's permit is written", || {
+        std::fs::read(&path).is_ok_and(|bytes| bytes != request.to_bytes())
+    });
+    let preserved = std::fs::read(directory.join("missed-recovery.bin"));
+    assert!(preserved.unwrap() == request.to_bytes());
 }
 
 /// A recovery cannot add a binary to the roster, so only release 0.5.0 could end this halt.
