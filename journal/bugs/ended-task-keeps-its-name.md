@@ -1,6 +1,6 @@
 # The name of an ended task was refused for some seconds
 
-**Found by.** The first 50 seeds of the simulation's profile `task_changes`, of which four failed.
+**Found by.** The first 50 seeds of the simulation's profile `task_changes`, of which five failed.
 
 **How it showed.** The catalogue listed a task as `ended`, and the creation of a task with its name failed for good with `task_conflict`: "another task has this name".
 

@@ -117,6 +117,7 @@ pub async fn list_missing_schemas(
     first_trust: &Trust,
     records: &TaskRecords,
 ) -> Result<BTreeMap<Digest, String>> {
+    const MAX_LISTING_COUNT: usize = 4;
     let pinned_digest = first_trust
         .for_versions(&[])?
         .task
@@ -131,15 +132,17 @@ pub async fn list_missing_schemas(
                 .map(|digest| (digest, record.name().into())),
         );
     }
-    if !missing.is_empty() {
-        let directories = BTreeSet::from_iter(
-            blobs
-                .list(SCHEMAS)
-                .await?
-                .into_iter()
-                .map(|name| name.directory),
-        );
+    // A listing omits a slow store, which may have the only copy after the archive has grown.
+    for _ in 0..MAX_LISTING_COUNT {
+        if missing.is_empty() {
+            break;
+        }
+        let listing = blobs.read_listing(SCHEMAS).await?;
+        let directories = BTreeSet::from_iter(listing.names.into_iter().map(|name| name.directory));
         missing.retain(|&digest, _| !directories.contains(&build_schema_directory(digest)));
+        if listing.is_complete {
+            break;
+        }
     }
     Ok(missing)
 }
