@@ -6,8 +6,8 @@
 
 **Cause.** A listing waits only briefly for the stores beyond a majority, and the check took an incomplete one as final. The refusal was safe, and nothing was lost.
 
-**Fix.** While a schema seems to be missing and the listing is incomplete, the check lists again, up to four times in all.
+**Fix.** If a schema seems to be missing and the listing is incomplete, the check lists again, and waits for every store. A first attempt only repeated the listing, which does not wait for a store that it has marked as slow.
 
-**Cost.** Three more listings if a store is down and a schema is missing.
+**Cost.** One call's timeout, if a store is silent and a schema is missing.
 
 **Test.** `test_a_larger_archive_keeps_the_schema_of_an_ended_task` in `tests/system/test_missing_files.py`. It shows the bug only under such load.

@@ -117,7 +117,6 @@ pub async fn list_missing_schemas(
     first_trust: &Trust,
     records: &TaskRecords,
 ) -> Result<BTreeMap<Digest, String>> {
-    const MAX_LISTING_COUNT: usize = 4;
     let pinned_digest = first_trust
         .for_versions(&[])?
         .task
@@ -132,16 +131,16 @@ pub async fn list_missing_schemas(
                 .map(|digest| (digest, record.name().into())),
         );
     }
-    // A listing omits a slow store, which may have the only copy after the archive has grown.
-    for _ in 0..MAX_LISTING_COUNT {
-        if missing.is_empty() {
-            break;
-        }
-        let listing = blobs.read_listing(SCHEMAS).await?;
-        let directories = BTreeSet::from_iter(listing.names.into_iter().map(|name| name.directory));
+    let mut remove_listed = |names: Vec<onesum_storage::BlobName>| {
+        let directories = BTreeSet::from_iter(names.into_iter().map(|name| name.directory));
         missing.retain(|&digest, _| !directories.contains(&build_schema_directory(digest)));
-        if listing.is_complete {
-            break;
+        missing.is_empty()
+    };
+    if !remove_listed(Vec::new()) {
+        let listing = blobs.read_listing(SCHEMAS).await?;
+        // After the archive has grown, a slow store may have the only copy.
+        if !remove_listed(listing.names) && !listing.is_complete {
+            remove_listed(blobs.list_every_store(SCHEMAS).await?);
         }
     }
     Ok(missing)

@@ -171,6 +171,19 @@ impl BlobStore {
 
     /// Like [`Self::list`], for a caller that concludes something from the absence of a name.
     pub async fn read_listing(&self, directory: &str) -> Result<Listing, BlobError> {
+        self.collect_listing(directory, false).await
+    }
+
+    /// Like [`Self::list`], but waits for a slow store until its call times out.
+    pub async fn list_every_store(&self, directory: &str) -> Result<Vec<BlobName>, BlobError> {
+        Ok(self.collect_listing(directory, true).await?.names)
+    }
+
+    async fn collect_listing(
+        &self,
+        directory: &str,
+        waits_for_slow_stores: bool,
+    ) -> Result<Listing, BlobError> {
         let directory = parse_list_directory(directory)?;
         let stores = self.stores.get_list()?;
         let mut listings = FanOut::start_all(stores.archive.clone(), |client| {
@@ -179,7 +192,10 @@ impl BlobStore {
         listings
             .wait_for_successes(stores.get_majority_count())
             .await?;
-        listings.wait_for_remaining().await;
+        match waits_for_slow_stores {
+            true => listings.wait_for_all().await,
+            false => listings.wait_for_remaining().await,
+        }
         let is_complete = listings.successes.len() == stores.archive.len();
         let names = listings.successes.into_iter().flat_map(|(_, names)| names);
         let names: BTreeSet<_> = names.filter(|name| !is_internal_blob(name)).collect();
