@@ -20,6 +20,7 @@ The figures are derived for that round, whose changed rows had a mean of 1e-3. O
 ## The rule
 
 The small floats of a tensor have a mean square of 1 variance if they are error alone, and of 8.3 if they are the centre of a wide distribution. A tensor above 1.5 keeps all of its floats.
+So does one whose excess over 1 is more than five standard errors, unless its floats beyond the threshold explain that: each may have one changed float within the threshold. A limit from the standard error alone would let the few small changes of a large embedding bring its error back.
 The second condition covers small updates: nothing is removed if the removed floats would be most of the mean.
 
 The rule is part of the lineage's arithmetic, and so of its version. It does not apply to `FedAvg`, for which the error is small and has no bias, or to a schema with noise.
@@ -27,6 +28,7 @@ The rule is part of the lineage's arithmetic, and so of its version. It does not
 ## Limits
 
 - A tensor that has both untouched floats and many changes near the error keeps its error. Only more `value_bits` separate those.
+- A dense tensor of `s` floats counts as sparse if its change is below `(50 / s) ^ 0.25` deviations: 0.28 for 8,192 floats, and 0.07 for 2,000,000. With many floats beyond the threshold, the bound rises to at most 0.7. Beside a tensor with a large change, it then gets no step.
 - In a sparse tensor, a true mean below five deviations gives no step. For the round above, that is one member's change of 0.015.
 
 ## The loss

@@ -237,7 +237,8 @@ impl Replay {
         else {
             return Ok(());
         };
-        let is_recovery = self.state.reshapes.is_after_gap && !self.is_version_2_step();
+        let is_version_2_step = self.is_version_2_step();
+        let is_recovery = self.state.reshapes.is_after_gap && !is_version_2_step;
         let (state, files) = (&mut self.state, self.pending_reshapes[index].files.clone());
         let sources = state.reshapes.retained.iter().chain([&state.weights]);
         let weights = Weights::from_reshaped_model(&files.schema, &files.model, sources)?;
@@ -245,7 +246,9 @@ impl Replay {
         (state.reshapes).retain_elements(previous, &state.weights, is_recovery);
         (self.current, state.schema_digest) = (files, digest);
         // The rounds of an earlier reshape have passed. A later one stays if its template fits the new model.
-        let later_reshapes = self.pending_reshapes.split_off(index + 1);
+        let mut later_reshapes = self.pending_reshapes.split_off(index + 1);
+        // A zero template would remove the tensors that this reshape has added, so the trainer records it again.
+        later_reshapes.retain(|reshape| is_version_2_step || !reshape.has_zero_template());
         self.pending_reshapes = Vec::from_iter(later_reshapes.into_iter().filter_map(|reshape| {
             reshape
                 .rebase(&self.current.model, &state.reshapes.retained)

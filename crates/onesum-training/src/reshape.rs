@@ -3,8 +3,7 @@
 //! A *template* is a model file for the new schema. The reshaped model has the template's tensors, and each
 //! element whose tensor name and index also exist in the previous model keeps that model's value.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Digest, ModelDigest};
@@ -88,6 +87,15 @@ impl PendingReshape {
         reshape.rebase(previous, retained)
     }
 
+    /// Whether the template has only zero bytes in the schema's tensors, as one from [`build_zero_template`] does.
+    pub(crate) fn has_zero_template(&self) -> bool {
+        self.template.parse_tensors().is_ok_and(|tensors| {
+            (self.files.schema.parameters().tensors.iter())
+                .filter_map(|spec| find_tensor(&tensors, &spec.name))
+                .all(|tensor| tensor.elements.iter().all(|&byte| byte == 0))
+        })
+    }
+
     /// Takes the values of `previous`, and of `retained` at the indexes that `previous` lacks.
     pub(crate) fn rebase(
         mut self,
@@ -126,24 +134,12 @@ impl ReshapeDigests {
     }
 }
 
-/// Returns the template that keeps every tensor of `models`, and starts each new element of `schema` at zero. The first
-/// model is the current one, and any of the others may become that before this reshape completes.
-pub(crate) fn build_zero_template<'a>(
-    models: impl Iterator<Item = &'a ModelFile>,
+/// Returns the template that keeps every tensor of `model`, and starts each new element of `schema` at zero.
+pub(crate) fn build_zero_template(
+    model: &ModelFile,
     schema: &Schema,
 ) -> Result<ModelFile, LineageError> {
-    let mut largest = BTreeMap::<String, RawTensor<'_>>::new();
-    for model in models {
-        for tensor in model.parse_tensors()? {
-            if largest.get(&tensor.name).is_none_or(|other| {
-                are_compatible(other, &tensor)
-                    && iter::zip(&other.shape, &tensor.shape).all(|(old, new)| old <= new)
-            }) {
-                largest.insert(tensor.name.clone(), tensor);
-            }
-        }
-    }
-    let (mut layouts, mut previous) = (Vec::new(), Vec::from_iter(largest.into_values()));
+    let (mut layouts, mut previous) = (Vec::new(), model.parse_tensors()?);
     for spec in &schema.parameters().tensors {
         let index = previous.iter().position(|tensor| tensor.name == spec.name);
         let dtype = match index.map(|index| previous.swap_remove(index)) {

@@ -12,6 +12,14 @@ const THRESHOLD_DEVIATION_COUNT: f64 = 5.0;
 /// the error alone, and 8.3 for a dense change.
 const MAX_MEAN_SQUARE: f64 = 1.5;
 
+/// Whether the sum of squares of a tensor's `small_count` floats within the threshold, in variances, is explained by
+/// the error and by at most one changed float for each of the `large_count` floats beyond the threshold.
+fn is_sparse(small_squares: f64, small_count: f64, large_count: f64) -> bool {
+    let max_error_squares = small_count + THRESHOLD_DEVIATION_COUNT * (2.0 * small_count).sqrt();
+    let max_change_squares = THRESHOLD_DEVIATION_COUNT * THRESHOLD_DEVIATION_COUNT * large_count;
+    small_squares <= (MAX_MEAN_SQUARE * small_count).min(max_error_squares + max_change_squares)
+}
+
 /// One tensor of a mean, and the standard deviation of its rounding error.
 pub(crate) struct RoundedChange<'a> {
     pub(crate) values: &'a mut [f64],
@@ -32,7 +40,8 @@ pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>) {
                 kept_squares += value * value;
             }
         }
-        if small_squares <= MAX_MEAN_SQUARE * small_count {
+        let large_count = change.values.len() as f64 - small_count;
+        if is_sparse(small_squares, small_count, large_count) {
             removed_squares += small_squares;
             sparse_changes.push(change);
         } else {

@@ -166,9 +166,7 @@ impl Training {
     ) -> Result<ModelFile, LineageError> {
         let template = match template {
             Some(template) => ModelFile::from_tensors(template.parse_tensors()?, "")?,
-            None => {
-                build_zero_template(self.replay.list_files().map(|files| &files.model), schema)?
-            }
+            None => build_zero_template(self.model(), schema)?,
         };
         let (digests, files) = ReshapeDigests::encode_files(schema, &template);
         let files = files

@@ -246,6 +246,54 @@ fn new_values_are_zero_without_a_template() {
 }
 
 #[test]
+fn a_zero_template_takes_no_tensor_or_type_from_a_reshape_without_a_sum() {
+    let mut run = Run::before_reshape();
+    let abandoned = [SMALL[0], SMALL[1], ("bias", &[2]), ("unused", &[9])];
+    let mut tensors = build_tensors(&abandoned, |_, _| 0.0);
+    tensors[2] = Tensor::new("bias", [2], vec![0_f64; 2]);
+    let template = ModelFile::from_tensors(&tensors, "").unwrap();
+    (run.training
+        .record_reshape(&build_float_schema(&abandoned), Some(&template)))
+    .unwrap();
+    let model = (run.training)
+        .record_reshape(&build_float_schema(&LARGE), None)
+        .unwrap();
+    let names =
+        Vec::from_iter((model.parse_tensors().unwrap().into_iter()).map(|tensor| tensor.name));
+    assert_eq!(names, ["bias", "head", "letters", "words"]);
+    assert_eq!(read_floats(&model, "bias"), [0.0; 2]);
+}
+
+#[test]
+fn a_zero_template_removes_no_tensor_that_an_earlier_pending_reshape_trains() {
+    let narrow: [(&str, &[usize]); 1] = [("head", &[2, 2])];
+    for restart in [
+        Restart::Never,
+        Restart::WithCheckpoint,
+        Restart::WithoutCheckpoint,
+    ] {
+        let mut run = Run::before_reshape();
+        let [_, early_model] = [&LARGE[..], &narrow].map(|shapes| {
+            (run.training)
+                .record_reshape(&build_float_schema(shapes), None)
+                .unwrap()
+        });
+        run.train_shapes(&SMALL);
+        run.record_and_restart(restart, |run| run.train_shapes(&LARGE));
+        let expected = ["bias", "words"].map(|name| read_floats(run.training.model(), name));
+        assert!(run.find_model(&narrow).is_none());
+        (run.training
+            .record_reshape(&build_float_schema(&narrow), None))
+        .unwrap();
+        run.reshape_task(4, &narrow);
+        run.record_shapes(&narrow, &early_model).unwrap();
+        let actual = ["bias", "words"].map(|name| read_floats(run.training.model(), name));
+        assert_eq!(actual, expected);
+        assert_eq!(run.verify().unwrap().sum_count, 4);
+    }
+}
+
+#[test]
 fn an_unusable_template_or_a_sum_of_an_unknown_schema_changes_nothing() {
     let (mut run, schema) = (Run::before_reshape(), build_float_schema(&LARGE));
     let mut wide = build_tensors(&LARGE, |_, _| 0.0);

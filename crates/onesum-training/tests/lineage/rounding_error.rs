@@ -9,14 +9,28 @@ const LEARNING_RATE: f64 = 0.1;
 
 /// Returns the step of each weight, in learning rates, after a round in which every member has sent `change`.
 fn compute_steps(change: &[f64]) -> Vec<f64> {
+    compute_steps_with_bias(change, 0.0)
+}
+
+/// Like [`compute_steps`], with `bias_change` as the change of a second tensor.
+fn compute_steps_with_bias(change: &[f64], bias_change: f64) -> Vec<f64> {
     let text = json!({"version": 3, "value_bits": 9, "max_weight": 1, "clip": 1, "clip_norm": 1, "noise_multiplier": 0,
-        "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
+        "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]},
+            {"name": "bias", "dtype": "float64", "shape": [1]}]});
     let schema = Schema::from_json(&text.to_string()).unwrap();
-    let model =
-        ModelFile::from_tensors(&[Tensor::new("weights", [LENGTH], vec![0_f32; LENGTH])], "")
-            .unwrap();
+    let model = ModelFile::from_tensors(
+        &[
+            Tensor::new("weights", [LENGTH], vec![0_f32; LENGTH]),
+            Tensor::new("bias", [1], vec![0_f32]),
+        ],
+        "",
+    )
+    .unwrap();
     let (change, mut sum) = (
-        [Tensor::new("weights", [LENGTH], change)],
+        [
+            Tensor::new("weights", [LENGTH], change),
+            Tensor::new("bias", [1], vec![bias_change]),
+        ],
         vec![0; schema.dimension()],
     );
     for index in 0..100 {
@@ -66,4 +80,12 @@ fn a_dense_change_within_the_threshold_still_moves_every_weight() {
             "a change of {value} gives a mean step of {mean_step}"
         );
     }
+}
+
+/// The change is 0.6 deviations of the error, so Adam's first step has its sign for 73% of the weights.
+#[test]
+fn a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change() {
+    let steps = compute_steps_with_bias(&[7.7e-5; LENGTH], 0.9);
+    let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
+    assert!(mean_step > 0.3, "the mean step is {mean_step}");
 }
