@@ -93,8 +93,9 @@ def test_a_trainer_names_the_idle_rounds_before_its_schema(
     assert step.result(TIMEOUT_SECONDS).round_number == 9
 
 
+@pytest.mark.parametrize("is_retired", [False, True])
 def test_a_trainer_falls_back_from_a_cache_that_it_retries_for_long(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    is_retired: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The trust file has the schema, so the outcome is the first request to the cache."""
     monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
@@ -108,6 +109,8 @@ def test_a_trainer_falls_back_from_a_cache_that_it_retries_for_long(
             create_client(cluster, download_urls=[cache_url], retry_timeout=5), tmp_path
         )
         wait_for_model(cluster.client, 1)
+        if is_retired:
+            cluster.client.retire_task("default")
         cluster.close_round()
         assert step.result(90).round_number == 1
 

@@ -269,6 +269,8 @@ class Trainer:
                 raise
             if number > last_number:
                 return None
+            # A retired task gets no more models, so nothing needs the schedule's short interval.
+            is_final = True
         except UnavailableError:
             raise
         except Exception as error:
