@@ -147,12 +147,13 @@ impl Schema {
     ) -> Result<Clipping, EncodeError> {
         let rounding_key =
             Zeroizing::new(blake3::derive_key(ROUNDING_CONTEXT, &*device_key.to_seed()));
+        let max_level = f64::from(i32::MAX >> (i32::BITS - self.task_value_bits()));
         let quantize_floats =
             |floats: &Values<'_>, start_index, clip, scale, output: &mut [i32]| {
                 let quantizer = Quantizer {
                     clip,
                     scale,
-                    max_level: f64::from(i32::MAX >> (i32::BITS - self.task_value_bits())),
+                    max_level,
                     rng: &mut seed_rounding(floats, start_index, &rounding_key),
                 };
                 encode_floats(floats, quantizer, output)
@@ -171,12 +172,17 @@ impl Schema {
             let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
                 Encoding::Float { clip, step } => {
+                    let scaled_clip = clip * float_scale;
                     let (clip, step) = (clip * compute_clip_scale(float_scale), step * float_scale);
                     let scale = norm_scale * f64::from(weight) / step;
                     let range = segment.range.clone();
                     let count = match rotation {
                         Some(_) => scale_floats(&tensor.values, clip, scale, &mut unrotated[range]),
-                        None => quantize_floats(&tensor.values, range.start, clip, scale, output),
+                        None => {
+                            // Only `scaled_clip` always fits `max_level`. A float beyond that level counts as clipped.
+                            let clip = clip.min((max_level / scale).max(scaled_clip));
+                            quantize_floats(&tensor.values, range.start, clip, scale, output)
+                        }
                     };
                     let count = count.map_err(|NotFinite(index)| EncodeError::NotFinite {
                         name: name(),

@@ -169,3 +169,53 @@ fn a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm(
         assert!((mean.metrics["is_clipped"] - is_clipped).abs() < 1e-4);
     }
 }
+
+/// Returns the decoded mean of one float of 0.4 under a model's `clip_norm`, and the count of clipped floats. The
+/// schema has too many integers for a rotation.
+fn encode_float_beside_integers(clip_norm: f64) -> (f64, usize) {
+    let text = json!({"version": 3, "value_bits": 32, "max_weight": 1, "clip": 0.5, "clip_norm": 20,
+        "noise_multiplier": 0, "tensors": [{"name": "weights", "dtype": "float64", "shape": [1_600]},
+            {"name": "counts", "dtype": "int32", "shape": [20_000], "max_magnitude": 10}]});
+    let schema = Schema::from_json(&text.to_string()).unwrap();
+    let floats = Vec::from_iter((0..1_600).map(|index| f64::from(index == 0) * 0.4));
+    let change = [
+        Tensor::new("weights", [1_600], floats),
+        Tensor::new("counts", [20_000], vec![0_i32; 20_000]),
+    ];
+    let digest = build_model().with_clip_norm(clip_norm).unwrap().digest();
+    let update = schema.encode(&change, 1, &SigningKey::generate(), Model::Digest(digest));
+    let update = update.unwrap();
+    let sum = Vec::from_iter(update.values.iter().copied().map(i64::from));
+    let mean = schema.decode_for_model(&sum, Some(1), digest).unwrap();
+    let Values::Float64(values) = &mean.tensors[0].values else {
+        panic!("the schema has float64");
+    };
+    let clipped_count = update.clipped_counts.iter().map(|(_, count)| count).sum();
+    (values[0], clipped_count)
+}
+
+#[test]
+fn a_float_that_saturates_under_a_smaller_clip_norm_counts_as_clipped() {
+    for clip_norm in [20.0, 16.0, 2.0, 0.5] {
+        let (mean, clipped_count) = encode_float_beside_integers(clip_norm);
+        let is_clipped = (mean - 0.4).abs() > 1e-4;
+        assert_eq!(
+            clipped_count,
+            usize::from(is_clipped),
+            "{clip_norm}: {mean}"
+        );
+    }
+}
+
+/// Known issue: In a schema with over 8,192 integers, a model's smaller clip norm can clip a float below its `clip`. Only `clipped_counts` reports it.
+/// Remedy: Lower `value_bits`, or keep the integers in a task of their own.
+#[test]
+#[should_panic(expected = "known issue: a float within both limits is clipped")]
+fn a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers() {
+    assert!((encode_float_beside_integers(20.0).0 - 0.4).abs() < 1e-4);
+    let (mean, _) = encode_float_beside_integers(2.0);
+    assert!(
+        (mean - 0.4).abs() < 1e-4,
+        "known issue: a float within both limits is clipped, to {mean}"
+    );
+}
