@@ -5,12 +5,14 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 <!-- scripts/generate_journal_index.py writes the rest of this page. -->
 
 - [abandon-replaces-migrated-task](abandon-replaces-migrated-task.md): Abandoning the rounds of a restored ledger replaced the task
+- [abandoned-reshape-wedges-trainer](abandoned-reshape-wedges-trainer.md): A reshape that never had a sum stopped the trainer at the next one
 - [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
 - [abort-remedy-names-no-task](abort-remedy-names-no-task.md): The remedy for lost checkpoints named no task
 - [aborted-round-stalls-deterministic-fleet](aborted-round-stalls-deterministic-fleet.md): One aborted round stalls a fleet with deterministic training (open)
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
 - [accepted-reshape-stops-service](accepted-reshape-stops-service.md): An accepted reshape stopped the service
 - [accepted-task-waits-for-shrunk-task](accepted-task-waits-for-shrunk-task.md): After two reshapes, a created task had no memory
+- [adam-freezes-dense-tensor](adam-freezes-dense-tensor.md): FedAdam never moved a dense tensor whose change was near the rounding error
 - [adaptive-clip-norm-collapses](adaptive-clip-norm-collapses.md): Adaptive clipping drove the clip norm to zero
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
 - [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
@@ -54,6 +56,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [cached-outcome-wedges-trainer](cached-outcome-wedges-trainer.md): A cached outcome of a lost round stopped the trainer at every start
 - [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
 - [catch-up-spreads-forged-mark](catch-up-spreads-forged-mark.md): One lying replica aborted rounds once another host rebooted
+- [certificate-directory-exposes-authority](certificate-directory-exposes-authority.md): A certificate's directory gave an aggregator the authority's keys
 - [certificate-outside-node-is-not-reloaded](certificate-outside-node-is-not-reloaded.md): A certificate outside the node's directory was never reloaded
 - [chain-cap-halts-log](chain-cap-halts-log.md): The roster change that filled the chain halted every task
 - [check-in-overwrites-device-file](check-in-overwrites-device-file.md): `check-in --model` replaced the device file
@@ -272,6 +275,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [memory-image-publishes-twice](memory-image-publishes-twice.md): A reverted memory image can still give a second sum
 - [migrate-accepts-stale-ledger](migrate-accepts-stale-ledger.md): `migrate` accepted a stale version 1 ledger
 - [migrate-confirms-reverted-disk](migrate-confirms-reverted-disk.md): A second migration confirmed a reverted disk
+- [migrate-drops-recovery-permit](migrate-drops-recovery-permit.md): `migrate` overwrote an absent replica's recovery permit
 - [migrate-ignores-key-prefix](migrate-ignores-key-prefix.md): `migrate` missed a ledger under another key prefix
 - [migrate-keeps-earlier-enclave](migrate-keeps-earlier-enclave.md): `migrate` said "up to date" while no replica could serve
 - [migrate-misses-released-round](migrate-misses-released-round.md): `migrate` missed a 0.1.0 ledger that was reverted with its stores
@@ -363,6 +367,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [reboot-wait-starves-check-in](reboot-wait-starves-check-in.md): The wait after a reboot starved devices that check in
 - [rebuild-cannot-be-repeated](rebuild-cannot-be-repeated.md): An interrupted `recover --backup` could not be repeated
 - [rebuild-formats-removed-store](rebuild-formats-removed-store.md): `recover --backup` failed once a store had been removed
+- [rebuild-formats-store-removed-later](rebuild-formats-store-removed-later.md): `recover --backup` had no way past a store that the backup did not show as removed
+- [rebuild-stalls-on-released-host-backups](rebuild-stalls-on-released-host-backups.md): A rebuild stalled on host backups from before the migration
 - [receipts-after-all-stores-lost](receipts-after-all-stores-lost.md): A round that could not be published went on signing receipts
 - [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (open)
 - [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch
@@ -402,6 +408,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repair-approves-replacement-during-drain](repair-approves-replacement-during-drain.md): After an interrupted `remove-store`, `repair` approved a harmful replacement
 - [repair-approves-replacing-only-archive](repair-approves-replacing-only-archive.md): `repair` approved the replacement of the only archive store
 - [repair-checks-removed-store](repair-checks-removed-store.md): `repair` checked a removed store instead of its replacement
+- [repair-hides-repeated-loss](repair-hides-repeated-loss.md): `repair` approved another loss of files that had been accepted as lost and then restored
 - [repair-ignores-lost-results](repair-ignores-lost-results.md): `repair` succeeded although retained results had no copy
 - [repair-succeeds-with-empty-store](repair-succeeds-with-empty-store.md): `repair` succeeded while a store was almost empty
 - [repair-trusts-lost-ledger](repair-trusts-lost-ledger.md): `repair` on a lost ledger skipped certificates
@@ -414,7 +421,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
 - [repeated-roster-change-is-not-recorded](repeated-roster-change-is-not-recorded.md): A repeated roster change was missing from the authority's directory
 - [repeated-update-skips-restart](repeated-update-skips-restart.md): A repeated update of addresses restarted no aggregator
+- [replace-host-delivers-abandoned-address](replace-host-delivers-abandoned-address.md): `replace-host` without `--address` delivered an interrupted call's address
 - [replace-host-keeps-mistyped-address](replace-host-keeps-mistyped-address.md): A wrong `--address` of `replace-host` could not be corrected
+- [replace-host-mistakes-listener-for-replacement](replace-host-mistakes-listener-for-replacement.md): `replace-host` took any listener for its own new host
 - [replace-host-replaces-bucket](replace-host-replaces-bucket.md): `replace-host` replaced the only bucket by an empty store server
 - [replaced-directory-stays-unwritable](replaced-directory-stays-unwritable.md): A replaced blob directory stayed unwritable
 - [replaced-replica-cannot-run-in-pod](replaced-replica-cannot-run-in-pod.md): A replaced replica could not run under the Kubernetes manifests
@@ -464,6 +473,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [retired-key-hides-restore](retired-key-hides-restore.md): Retiring a receipt key hid a restore of the ledger
 - [retired-receipt-key-stays-ready](retired-receipt-key-stays-ready.md): An aggregator with a retired receipt key stayed ready
 - [retired-task-refunds-no-budget](retired-task-refunds-no-budget.md): A retired task's last round was never refunded
+- [retired-trainer-stays-at-dead-cache](retired-trainer-stays-at-dead-cache.md): On a retired task, a trainer never fell back from a dead cache
 - [retirement-crashes-aggregator](retirement-crashes-aggregator.md): An aggregator exited at a retirement, on an intact ledger
 - [retirement-strands-last-sums](retirement-strands-last-sums.md): A trainer could not apply a retired task's last sums
 - [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
@@ -512,7 +522,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [slow-replicas-delay-receipts](slow-replicas-delay-receipts.md): With very slow replicas, admitted uploads waited over 3 s
 - [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
 - [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
+- [slow-store-hides-schema](slow-store-hides-schema.md): `remove-store` called a schema missing that a slow store had
 - [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
+- [small-clip-norm-saturates-floats](small-clip-norm-saturates-floats.md): A model's smaller clip norm saturates floats in a schema with many integers
 - [small-norm-bound-biases-clipping](small-norm-bound-biases-clipping.md): A small norm bound changed the direction of a clipped update
 - [snapshot-drill-uses-live-bucket](snapshot-drill-uses-live-bucket.md): A drill from an etcd snapshot used the live bucket
 - [snapshot-lets-empty-store-displace-archive](snapshot-lets-empty-store-displace-archive.md): On an old snapshot, an empty store still displaced the archive
