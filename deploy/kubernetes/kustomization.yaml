@@ -19,4 +19,4 @@ patches:
 images:
   - name: onesum
     newName: registry.example.com/onesum
-    newTag: 0.5.0
+    newTag: 0.6.0
