@@ -28,6 +28,7 @@ An activation follows 8 s in which no aggregator reached both its ledger and the
 
 What remains needs two faults together: a swap that is delayed after that check for the whole activation, and that reaches a replica which missed the activation before any aggregator has replaced its mark.
 The round is then publicly aborted, as it would be if the swap had arrived before the activation.
+This is open, and the aggregator's `tests/delayed_nodes.rs` has an expected failure for it. No fix was built: that replica cannot tell the swap from a timely one, so the new ledger would have to tell them apart, which needs the generation in each sealed watermark.
 
 ## Which keys make evidence
 

@@ -6,12 +6,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_admin::RepairMode;
+use onesum_enclave::message::{Call, Request};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_protocol::{AbortReason, Digest, Document, RoundNumber};
 use onesum_quorum::testing::TestReplicas;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
 use onesum_testing::wait_for_value;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -61,6 +63,26 @@ impl ReplicaLink for PausableLink {
                 .wait_for(|is_paused| !is_paused)
                 .await,
         );
+        self.inner.send_request(request).await
+    }
+}
+
+/// Never delivers the swap of a watermark of more than `max_member_count` members, and records it instead.
+struct SwapRecordingLink {
+    inner: Arc<dyn ReplicaLink>,
+    max_member_count: u32,
+    recorded_swap: Mutex<Option<Bytes>>,
+}
+
+#[async_trait]
+impl ReplicaLink for SwapRecordingLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        if let Request::SwapWatermark { new, .. } = Call::from_bytes(&request).unwrap().request
+            && new.statement.members.count > self.max_member_count
+        {
+            *self.recorded_swap.lock() = Some(request);
+            return std::future::pending().await;
+        }
         self.inner.send_request(request).await
     }
 }
@@ -295,4 +317,53 @@ async fn no_delayed_write_of_a_created_task_loses_a_receipt_after_an_activation(
 #[tokio::test(flavor = "multi_thread")]
 async fn no_delayed_write_loses_a_receipt_after_an_activated_ledger_has_taken_members() {
     check_delayed_writes(Change::BusyActivation, false).await;
+}
+
+/// Known issue: A round is aborted if an aggregator's request to store a watermark is delayed for a whole
+/// `onesum activate`, and then reaches a replica that was down during the activation.
+/// Remedy: Activate while every replica runs, or stop the replaced ledger's aggregators first.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a delayed watermark aborted the round")]
+async fn a_swap_delayed_across_an_activation_loses_no_receipt_at_a_replica_that_missed_it() {
+    let mut cluster = Cluster::new(2);
+    let links = Vec::from_iter(cluster.enclave.to_links().into_iter().map(|inner| {
+        Arc::new(SwapRecordingLink {
+            inner,
+            max_member_count: 1_000,
+            recorded_swap: Mutex::default(),
+        })
+    }));
+    let mut dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let quorum_links = links.iter().map(|link| link.clone() as _);
+    dependencies.quorum = Quorum::with_links(cluster.trust().clone(), quorum_links);
+    let node = cluster.start_node_on(dependencies).await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let restored_ledger = cluster.ledger.create_snapshot();
+    let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let swap = tokio::select! {
+        swap = wait_for_value(async || links[3].recorded_swap.lock().clone()) => swap,
+        () = cluster.upload_all(&node, &late_phones) => panic!("a receipt has no watermark"),
+    };
+    crash(node).await;
+
+    cluster.ledger = restored_ledger;
+    cluster.enclave.replicas[3].stop();
+    assert!(cluster.restore_and_activate(None).await.unwrap());
+    cluster.enclave.replicas[3].restart();
+    // The probe lets the restarted replica catch up.
+    let quorum = cluster.enclave.connect();
+    wait_for_value(async || quorum.probe_replicas().await[3].is_ok().then_some(())).await;
+    links[3].inner.send_request(swap).await.unwrap();
+
+    // Every quorum now includes replica 3.
+    cluster.enclave.replicas[0].stop();
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    assert_ne!(
+        outcome.outcome().verdict.abort_reason(),
+        Some(AbortReason::StorageLost),
+        "known issue: a delayed watermark aborted the round"
+    );
+    cluster.assert_published(&node, &phones).await;
 }
