@@ -18,10 +18,11 @@ use onesum_state::blobs::{build_repair_directory, locate_batch_file};
 use onesum_state::ledger::{AcceptedCommit, LedgerView, ProcessId};
 use onesum_storage::{BlobError, CheckpointStore, CommitStatus, Ledger};
 
+use crate::commit::CheckpointHealth;
 use crate::error::Result;
 
 /// Batch files read at once.
-const CONCURRENT_READ_COUNT: usize = 8;
+pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
 
 /// Fewer new members wait for the next probe, since a request costs a replica as much as several of them.
 const MIN_FEED_COUNT: u32 = 32;
@@ -43,6 +44,7 @@ pub(crate) struct BatchStore {
     pub store: CheckpointStore,
     pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
+    pub health: Arc<CheckpointHealth>,
 }
 
 impl BatchStore {
@@ -52,7 +54,11 @@ impl BatchStore {
         commit: AcceptedCommit,
     ) -> Result<Vec<StoredBatch>, SourceError> {
         let location = locate_batch_file(round, &commit);
-        let content = self.store.get(&location).await.map_err(describe_error)?;
+        let content = self.store.get(&location).await;
+        if matches!(content, Err(BlobError::NotFound(_))) {
+            self.health.report_loss(round);
+        }
+        let content = content.map_err(describe_error)?;
         let list = run_blocking(move || BatchList::from_bytes(&content)).await;
         Ok(list.map_err(describe_error)?.0)
     }

@@ -77,7 +77,7 @@ pub(crate) enum Unready {
     #[error("the aggregator has yet to find the open round's checkpoints in the current stores")]
     StoresUnchecked,
     #[error(
-        "the stores have lost a checkpoint of the open round; bring back a store that holds it or, if it is lost for good, run `onesum close` and `onesum abort`"
+        "the stores have lost a checkpoint or a batch file of the open round; bring back a store that holds it or, if it is lost for good, run `onesum close` and `onesum abort`"
     )]
     CheckpointLost,
     #[error(

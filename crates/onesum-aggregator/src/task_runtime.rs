@@ -677,6 +677,7 @@ impl TaskRuntime {
             ledger: self.task.ledger.clone(),
             store: self.checkpoints.clone(),
             view: self.view.clone(),
+            health: self.checkpoint_health.clone(),
         })
     }
 

@@ -1,14 +1,18 @@
-//! Keeps devices out of an open round that cannot be published, because the stores have lost a checkpoint.
+//! Keeps devices out of an open round that cannot be published, because the stores have lost a checkpoint or a batch file.
 //!
 //! The node takes no upload meanwhile. A process that still runs [writes its checkpoint
 //! again](super::running_sum::RunningSum::keep_checkpoint). Otherwise the round closes, and its abort still
 //! waits for the operator.
+//!
+//! No process can write a batch file again. A round has many, so they are checked only after evidence of a loss.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use onesum_state::blobs::locate_checkpoint;
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
+use onesum_protocol::RoundNumber;
+use onesum_state::blobs::{locate_batch_file, locate_checkpoint};
 use onesum_state::ledger::{Head, LedgerView, ProcessId, build_clock_after_close};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{
@@ -17,6 +21,7 @@ use onesum_storage::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::batches::CONCURRENT_READ_COUNT;
 use crate::error::Result;
 use crate::lifecycle::Unready;
 
@@ -29,12 +34,26 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long every store must lack a checkpoint before its round closes. It outlasts [`CHECK_INTERVAL`].
 const CLOSE_DELAY: Duration = Duration::from_secs(10);
 
-/// The map of the last check, and whether that found no checkpoint of the open round to be lost.
 #[derive(Default)]
-pub(crate) struct CheckpointHealth(Mutex<Option<(Arc<ClusterMap>, bool)>>);
+pub(crate) struct CheckpointHealth {
+    /// The map of the last check, and whether that found no blob of the open round to be lost.
+    last_check: Mutex<Option<(Arc<ClusterMap>, bool)>>,
+    /// The latest round that has lost a blob, until a check finds all its batch files.
+    suspect_round: Mutex<Option<RoundNumber>>,
+}
 
 impl CheckpointHealth {
-    /// Fails if a checkpoint is lost, or no check has followed the start or a change of the stores.
+    /// Records that a blob of `round` is lost. If `round` is open, it takes no upload until a check finds all its blobs.
+    pub fn report_loss(&self, round: RoundNumber) {
+        let mut suspect_round = self.suspect_round.lock();
+        *suspect_round = suspect_round.max(Some(round));
+    }
+
+    fn is_suspect(&self, round: RoundNumber) -> bool {
+        *self.suspect_round.lock() == Some(round)
+    }
+
+    /// Fails if a checkpoint or a batch file is lost, or no check has followed the start or a change of the stores.
     pub fn check_open_round(&self, view: &LedgerView, head: &Head) -> Result<(), Unready> {
         let is_empty =
             || (view.get_log(head.open_round())).is_ok_and(|log| log.count_members() == 0);
@@ -47,7 +66,10 @@ impl CheckpointHealth {
     }
 
     fn find_result(&self, head: &Head) -> Option<bool> {
-        let last_check = self.0.lock();
+        if self.is_suspect(head.open_round()) {
+            return Some(false);
+        }
+        let last_check = self.last_check.lock();
         let (map, is_intact) = last_check.as_ref()?;
         head.map.value.keeps_stores_of(map).then_some(*is_intact)
     }
@@ -92,7 +114,7 @@ impl CheckpointMonitor {
         }
     }
 
-    /// `absent_since` has a checkpoint that every store has lacked at each check since that time.
+    /// `absent_since` has a blob that every store has lacked at each check since that time.
     async fn check_round(
         &self,
         head: &Head,
@@ -110,20 +132,41 @@ impl CheckpointMonitor {
             let needed = self.list_checkpoints(later);
             losses.retain(|(location, _)| needed.contains(location));
         }
-        *self.health.0.lock() = Some((Arc::clone(&head.map.value), losses.is_empty()));
+        let (round, mut min_delay) = (head.open_round(), CLOSE_DELAY);
+        if !losses.is_empty() {
+            self.health.report_loss(round);
+        } else if self.health.is_suspect(round) {
+            match self.find_lost_batch_file(round).await {
+                Some(loss) => {
+                    let later = self.view.refresh().await?;
+                    if later.open_round() == round {
+                        // Until they restart, the replicas may be able to release the round from memory.
+                        (current, min_delay) = (Some(later), Duration::ZERO);
+                        losses.push(loss);
+                    }
+                }
+                None => drop(
+                    self.health
+                        .suspect_round
+                        .lock()
+                        .take_if(|one| *one == round),
+                ),
+            }
+        }
+        *self.health.last_check.lock() = Some((Arc::clone(&head.map.value), losses.is_empty()));
         losses.retain(|(_, loss)| *loss == Loss::Everywhere);
         absent_since.take_if(|(earlier, _)| losses.iter().all(|(location, _)| location != earlier));
         let (Some(head), Some((location, _))) = (current, losses.pop()) else {
             return Ok(());
         };
         let (location, since) = absent_since.get_or_insert((location, Instant::now()));
-        if since.elapsed() >= self.choose_close_delay(&head)? {
+        if since.elapsed() >= self.choose_close_delay(&head, min_delay)? {
             let close = head.build_close(head.open_round().next(), build_clock_after_close(&head));
             if self.ledger.commit(close).await? != CommitStatus::Conflict {
                 tracing::error!(
                     round = %head.open_round(),
-                    checkpoint = %location.name,
-                    "closed the round, because no store has one of its checkpoints"
+                    blob = %location.name,
+                    "closed the round, because no store has one of its checkpoints or batch files"
                 );
             }
         }
@@ -132,13 +175,13 @@ impl CheckpointMonitor {
 
     /// The close aborts a round that is under its minimum. Unless a command has changed the stores since,
     /// they may only be running on earlier copies of their disks, so the operator gets a round's time.
-    fn choose_close_delay(&self, head: &Head) -> Result<Duration> {
+    fn choose_close_delay(&self, head: &Head, min_delay: Duration) -> Result<Duration> {
         let log = self.view.get_log(head.open_round())?;
         let is_under_minimum = log.count_members() < head.get_open_parameters().min_member_count;
         Ok(
             match is_under_minimum && log.get_last_version() > Some(head.map.version) {
                 true => head.get_round_duration().max(CLOSE_DELAY),
-                false => CLOSE_DELAY,
+                false => min_delay,
             },
         )
     }
@@ -148,6 +191,21 @@ impl CheckpointMonitor {
         let checkpoints =
             (self.view.get_log(round).into_iter()).flat_map(|log| log.list_checkpoints());
         Vec::from_iter(checkpoints.map(|one| locate_checkpoint(round, one)))
+    }
+
+    /// Returns the first lost batch file of `round`, in log order.
+    async fn find_lost_batch_file(&self, round: RoundNumber) -> Option<(CheckpointLocation, Loss)> {
+        let commits = self.view.get_log(round).ok()?.list_commits();
+        let checks = stream::iter(commits).map(|commit| async move {
+            let location = locate_batch_file(round, &commit);
+            let loss = self.find_loss(&location).await?;
+            Some((location, loss))
+        });
+        (checks
+            .buffered(CONCURRENT_READ_COUNT)
+            .filter_map(ready)
+            .next())
+        .await
     }
 
     /// A holder that is merely down is no loss.

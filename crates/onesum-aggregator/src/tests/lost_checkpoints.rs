@@ -1,9 +1,11 @@
-//! An open round whose checkpoint the stores have lost.
+//! An open round whose checkpoint or batch file the stores have lost.
 
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::Backend;
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_until_async;
 
+use super::batches::restart_replicas;
 use super::harness::{Cluster, crash};
 use super::tasks::{connect_task, create_later_task, wait_for_task};
 
@@ -56,4 +58,57 @@ async fn an_idle_process_writes_its_lost_checkpoint_again() {
     crash(node).await;
     cluster.close_round().await;
     (cluster.assert_published(&cluster.start_node().await, &phones)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_whose_batch_files_are_lost_with_every_store_is_released_from_memory() {
+    let cluster = Cluster::new(2);
+    let faults = FaultInjector::new();
+    let dependencies = cluster.open_dependencies(&faults);
+    let quorum = dependencies.quorum.clone();
+    let node = cluster.start_node_on(dependencies).await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    wait_until_async("every replica has added every member", async || {
+        (0..4).all(|index| {
+            (quorum.get_progress(index, RoundNumber::FIRST)).is_some_and(|set| set.count == 1_000)
+        })
+    })
+    .await;
+    let outage = faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "checkpoints/")
+    });
+    cluster.stores.iter().for_each(|store| store.clear());
+    cluster.format_store(0).await;
+    cluster.format_store(1).await;
+    wait_until_async("the node names the loss", async || {
+        (node.get("/readyz").await).is_err_and(|problem| problem.detail.contains("have lost"))
+    })
+    .await;
+    outage.release().await;
+    wait_until_async("two stores have the checkpoint", async || {
+        cluster.count_blobs("checkpoints").await >= 2
+    })
+    .await;
+    cluster.format_store(2).await;
+    // The test never closes the round.
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_closes_once_restarted_replicas_need_a_lost_batch_file() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 3).await;
+    crash(node).await;
+    for store in &cluster.stores {
+        for name in store.list("batches").await.unwrap() {
+            store.delete(&name).await.unwrap();
+        }
+    }
+    cluster.replace_disk(0).await;
+    restart_replicas(&cluster);
+
+    let node = cluster.spawn_node().await;
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
+    cluster.assert_next_round_publishes(&node).await;
 }
