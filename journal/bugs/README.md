@@ -252,6 +252,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [lookup-calls-witnessed-round-aborted](lookup-calls-witnessed-round-aborted.md): A lookup called a witnessed round aborted
 - [loss-extends-past-longest-duration](loss-extends-past-longest-duration.md): A loss extended a round past its longest duration
 - [lost-aggregator-restarts-joined-nodes](lost-aggregator-restarts-joined-nodes.md): The loss of one permanent aggregator restarted every joined one
+- [lost-batch-file-keeps-signing-receipts](lost-batch-file-keeps-signing-receipts.md): A round whose batch files were lost went on signing receipts
 - [lost-certificate-blocks-device](lost-certificate-blocks-device.md): One store's outage excluded each device that had witnessed a lost certificate
 - [lost-certificate-hides-published-rounds](lost-certificate-hides-published-rounds.md): One lost certificate made all later rounds count as aborted
 - [lost-checkpoint-blocks-rounds](lost-checkpoint-blocks-rounds.md): A checkpoint that every store had lost blocked all later rounds
