@@ -52,6 +52,7 @@ Read these first. They explain most of the design.
 - [commitment](commitment.md): The commitment: a Ring-SIS hash, then Pedersen
 - [confinement](confinement.md): Keeping other nodes from a replica's secret
 - [connection-limit](connection-limit.md): Bounding connections without letting silent ones starve phones
+- [cost-of-the-0-6-fixes](cost-of-the-0-6-fixes.md): What the fixes of 0.6.0 cost a round
 - [cross-certificates](cross-certificates.md): The order of cross certificates
 - [cryptography-review](cryptography-review.md): Cryptography review
 - [curve-arithmetic](curve-arithmetic.md): The verifier and the device without IFMA

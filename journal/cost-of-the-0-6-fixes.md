@@ -1,0 +1,15 @@
+# What the fixes of 0.6.0 cost a round
+
+**Question.** Several fixes touch the path of an upload: a fence in each append, a check of the ledger's mark before watermarks, a check of the checkpoints every 5 s, and an exact memory estimate in the enclave. Each bug's file has its own cost. This is their sum.
+
+**Method.** Release builds of cfa5e4ac and df0d279c alternated three times on an otherwise idle 32-core AMD EPYC. Each run was one round of `onesum simulate` on the local backend with TLS:
+1,500 phones, 2,000,000 values, 40 s, and 20% dropouts. A few small fixes followed df0d279c.
+
+| Pair | Server CPU per update, ms: before; after | Last byte to receipt, p99, s | Deadline to result, ms |
+|---|---|---|---|
+| 1 | 57.7; 52.8 | 1.20; 1.18 | 289; 295 |
+| 2 | 51.3; 52.4 | 1.20; 1.20 | 269; 322 |
+| 3 | 61.5; 60.2 | 1.22; 1.24 | 333; 363 |
+
+All six sums were exact. The CPU and the receipts differ by less than equal runs do. The result was 6 to 53 ms later in each pair, and nobody has looked for the cause.
+Full-size rounds, etcd and many tasks were not measured.
