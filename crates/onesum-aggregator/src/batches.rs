@@ -18,7 +18,7 @@ use onesum_state::blobs::{build_repair_directory, locate_batch_file};
 use onesum_state::ledger::{AcceptedCommit, LedgerView, ProcessId};
 use onesum_storage::{BlobError, CheckpointStore, CommitStatus, Ledger};
 
-use crate::commit::CheckpointHealth;
+use crate::checkpoint_health::CheckpointHealth;
 use crate::error::Result;
 
 /// Batch files read at once.

@@ -38,6 +38,7 @@ mod batches;
 mod capacity;
 mod catalogue;
 mod check_in;
+mod checkpoint_health;
 mod commit;
 mod config;
 mod confirmation;

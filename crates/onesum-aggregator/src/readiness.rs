@@ -8,7 +8,8 @@ use onesum_quorum::ReplicaError;
 use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
-use crate::commit::{CheckpointHealth, CommitProgress};
+use crate::checkpoint_health::CheckpointHealth;
+use crate::commit::CommitProgress;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::StoreProbe;
 use crate::replica_probe::{ReplicaProbe, ReplicaReport};

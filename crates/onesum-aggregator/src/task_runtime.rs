@@ -18,9 +18,10 @@ use crate::announcements::{Announcements, Announcer};
 use crate::batches::{BatchStore, Feeder};
 use crate::catalogue::{CatalogueFollower, CatalogueRequests};
 use crate::check_in::CheckIns;
+use crate::checkpoint_health::CheckpointHealth;
 use crate::commit::{
-    CheckpointHealth, CheckpointMonitor, CommitProgress, CommitQueue, Committer, CoveragePublisher,
-    Pacing, Receipts, Watermarks,
+    CheckpointMonitor, CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts,
+    Watermarks,
 };
 use crate::confirmation::StateConfirmer;
 use crate::error::Result;

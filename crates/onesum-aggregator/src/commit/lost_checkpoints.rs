@@ -16,14 +16,13 @@ use onesum_state::blobs::{locate_batch_file, locate_checkpoint};
 use onesum_state::ledger::{Head, LedgerView, ProcessId, build_clock_after_close};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{
-    BackendError, BlobError, CheckpointLocation, CheckpointStore, ClusterMap, CommitStatus, Ledger,
+    BackendError, BlobError, CheckpointLocation, CheckpointStore, CommitStatus, Ledger,
 };
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::batches::CONCURRENT_READ_COUNT;
+use crate::checkpoint_health::CheckpointHealth;
 use crate::error::Result;
-use crate::lifecycle::Unready;
 
 /// The time between two checks of a checkpoint, by its process and by the leader.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,47 +32,6 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long every store must lack a checkpoint before its round closes. It outlasts [`CHECK_INTERVAL`].
 const CLOSE_DELAY: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-pub(crate) struct CheckpointHealth {
-    /// The map of the last check, and whether that found no blob of the open round to be lost.
-    last_check: Mutex<Option<(Arc<ClusterMap>, bool)>>,
-    /// The latest round that has lost a blob, until a check finds all its batch files.
-    suspect_round: Mutex<Option<RoundNumber>>,
-}
-
-impl CheckpointHealth {
-    /// Records that a blob of `round` is lost. If `round` is open, it takes no upload until a check finds all its blobs.
-    pub fn report_loss(&self, round: RoundNumber) {
-        let mut suspect_round = self.suspect_round.lock();
-        *suspect_round = suspect_round.max(Some(round));
-    }
-
-    fn is_suspect(&self, round: RoundNumber) -> bool {
-        *self.suspect_round.lock() == Some(round)
-    }
-
-    /// Fails if a checkpoint or a batch file is lost, or no check has followed the start or a change of the stores.
-    pub fn check_open_round(&self, view: &LedgerView, head: &Head) -> Result<(), Unready> {
-        let is_empty =
-            || (view.get_log(head.open_round())).is_ok_and(|log| log.count_members() == 0);
-        match self.find_result(head) {
-            Some(true) => Ok(()),
-            _ if is_empty() => Ok(()),
-            Some(false) => Err(Unready::CheckpointLost),
-            None => Err(Unready::StoresUnchecked),
-        }
-    }
-
-    fn find_result(&self, head: &Head) -> Option<bool> {
-        if self.is_suspect(head.open_round()) {
-            return Some(false);
-        }
-        let last_check = self.last_check.lock();
-        let (map, is_intact) = last_check.as_ref()?;
-        head.map.value.keeps_stores_of(map).then_some(*is_intact)
-    }
-}
 
 pub(crate) struct CheckpointMonitor {
     pub process: ProcessId,

@@ -16,7 +16,7 @@ mod selector;
 mod watermarks;
 
 pub(crate) use committer::Committer;
-pub(crate) use lost_checkpoints::{CheckpointHealth, CheckpointMonitor};
+pub(crate) use lost_checkpoints::CheckpointMonitor;
 pub(crate) use pacing::Pacing;
 pub(crate) use progress::CommitProgress;
 pub(crate) use publisher::CoveragePublisher;
