@@ -238,4 +238,7 @@ def test_a_created_task_s_client_is_unpickled_without_a_request(
         dead_url = f"http://127.0.0.1:{unused.getsockname()[1]}"
         offline = onesum.Client(client.trust, dead_url, retry_timeout=0)
         assert pickle.loads(pickle.dumps(offline)).trust == client.trust
-    assert pickle.loads(pickle.dumps(client)).__getstate__() == {"is_found_by_name": True}
+    assert pickle.loads(pickle.dumps(client)).__getstate__() == {
+        "is_found_by_name": True,
+        "deferred_name": None,
+    }
