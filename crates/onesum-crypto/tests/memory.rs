@@ -118,7 +118,10 @@ fn each_role_stays_within_its_memory() {
         verify_result(&layout, &result.certified, &result.bytes).unwrap()
     });
     check_largest_claim();
-    check_batch_estimates();
+    // This takes over 20 minutes under emulation. It is no test of its own, since all share the allocator.
+    if std::env::var_os("ONESUM_EMULATED").is_none() {
+        check_batch_estimates();
+    }
 }
 
 /// A joint bound has the most word rows. A replica has room for 16 bytes for each of their entries.
