@@ -99,6 +99,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [device-ignores-policy-after-recovery](device-ignores-policy-after-recovery.md): After a recovery from a backup, devices never fetched the new policy
 - [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
 - [different-tensors-count-as-repeated](different-tensors-count-as-repeated.md): Two tensors that swapped their values counted as one update
+- [directory-requests-restart](directory-requests-restart.md): A directory named `.restart` restarted its node
 - [documents-disagree](documents-disagree.md): The documents contradicted each other and the code
 - [down-store-stalls-trainer-after-recovery](down-store-stalls-trainer-after-recovery.md): After a recovery with one store down, the trainer never started the new epoch
 - [drain-restarts-slow-upload](drain-restarts-slow-upload.md): A drain closed the listener at once

@@ -243,7 +243,7 @@ pub async fn wait_for_restart_request() {
         let file = tokio::fs::metadata(layout::RESTART_REQUEST_FILE)
             .await
             .ok()?;
-        Some((file.ino(), file.modified().ok()))
+        file.is_file().then(|| (file.ino(), file.modified().ok()))
     };
     let first_version = read_version().await;
     while read_version()
