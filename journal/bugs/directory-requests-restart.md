@@ -1,6 +1,6 @@
 # A directory named `.restart` restarted its node
 
-**Found by.** `test_an_interrupted_update_of_addresses_restarts_the_aggregator_when_repeated`, which failed in two of three runs.
+**Found by.** `test_an_interrupted_update_of_addresses_restarts_the_aggregator_when_repeated`, which failed in two of four runs.
 
 **How it showed.** The repeated `update-host` reported no restart of the first aggregator.
 
