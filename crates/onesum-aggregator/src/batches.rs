@@ -67,8 +67,7 @@ impl BatchStore {
 #[async_trait]
 impl BatchSource for BatchStore {
     async fn list_rounds(&self) -> Result<Vec<RoundMembers>, SourceError> {
-        // An older view may lack members that were committed before a replica joined.
-        let head = self.view.refresh().await.map_err(describe_error)?;
+        let head = self.view.wait_for(|_| true).await;
         let logs = self.view.list_logs_from(head.pending_round()).into_iter();
         let rounds = logs.map(|log| RoundMembers {
             round: log.round(),
@@ -80,7 +79,8 @@ impl BatchSource for BatchStore {
     async fn fence_batches(&self) -> Result<(), SourceError> {
         let fence = self.view.wait_for(|_| true).await.build_repair_fence();
         match self.ledger.commit(fence).await.map_err(describe_error)? {
-            CommitStatus::Applied(_) => Ok(()),
+            // An older view may lack members that were committed before the fence.
+            CommitStatus::Applied(_) => self.view.refresh().await.map(drop).map_err(describe_error),
             CommitStatus::Conflict => Err(describe_error("the round closed during the fence")),
         }
     }

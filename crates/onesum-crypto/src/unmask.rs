@@ -68,18 +68,15 @@ impl MaskedSum {
                 .iter()
                 .filter(|release| release.round == self.round),
         );
-        // Two true releases agree, so no other pair is needed.
         let pairs = Vec::from_iter(
             (releases
                 .iter()
                 .flat_map(|first| releases.iter().map(move |second| (*first, *second))))
-            .filter(|(first, second)| {
-                first.replica_index < second.replica_index && first.agrees_with(second)
-            }),
+            .filter(|(first, second)| first.replica_index < second.replica_index),
         );
         let row_sums = row_sums.to_bytes();
         let open_sum = |(first, second): &(&ReplicaSum, &ReplicaSum)| {
-            let opened = self.remove_mask(executor, &first.complete_with(second))?;
+            let opened = self.remove_mask(executor, &first.complete_with(second)?)?;
             opened.is_bounded(layout, member_count).then_some(())?;
             let (bytes, certified) =
                 encode_result(executor, layout, &opened, member_count, &row_sums);

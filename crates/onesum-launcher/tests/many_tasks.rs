@@ -9,7 +9,7 @@ use onesum_quorum::testing::create_task;
 
 const TASK_COUNT: usize = 50;
 
-/// These tasks have full batches, and close their first rounds together. Their sums do not all fit.
+/// These tasks have full batches, and close their first rounds together, when open rounds fill the memory.
 const BUSY_TASK_COUNT: usize = 6;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,7 +30,7 @@ async fn fifty_full_size_tasks_share_one_replica_under_the_memory_target() {
     }
     let feed_results = join_all(loads.iter().map(|load| load.feed_batches(&load.batches[0]))).await;
     let fed_count = feed_results.iter().filter(|is_fed| **is_fed).count();
-    assert!((2..BUSY_TASK_COUNT).contains(&fed_count), "{fed_count}");
+    assert!((20..TASK_COUNT).contains(&fed_count), "{fed_count}");
 
     let sign_batches = async |load: &Load| {
         let repeat_count = if load.uploads.len() > 1 { 8 } else { 1 };

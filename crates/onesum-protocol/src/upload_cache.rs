@@ -83,8 +83,13 @@ impl SeedOpener<'_> {
         Ok((seeds, CheckStage::Envelope))
     }
 
+    /// Checks that the seeds of `member` open, and leaves them in the cache for its feed.
+    pub fn check_seeds(&self, member: &MemberView) -> Result<(), ViewError> {
+        self.open_seeds(self.compute_key(member), member).map(drop)
+    }
+
     /// Returns the seeds of `member`, and removes it from the cache.
-    pub fn take_seeds(&self, member: &MemberView) -> Result<CheckedSeeds, ViewError> {
+    pub(crate) fn take_seeds(&self, member: &MemberView) -> Result<CheckedSeeds, ViewError> {
         let key = self.compute_key(member);
         let cached = (self.cache.lock_generations().iter_mut()).find_map(|held| held.remove(&key));
         match cached.and_then(|cached| self.unwrap_seeds(&cached, member)) {

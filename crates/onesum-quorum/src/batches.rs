@@ -70,7 +70,8 @@ pub trait BatchSource: Send + Sync {
     /// Lists every round that has members and no outcome, in ascending order.
     async fn list_rounds(&self) -> Result<Vec<RoundMembers>, SourceError>;
 
-    /// Returns once no batch that was certified before this call can be added to a round.
+    /// Returns once no batch that was certified before this call can be added to a round, and
+    /// [`Self::list_rounds`] has those that were added.
     async fn fence_batches(&self) -> Result<(), SourceError>;
 
     /// Returns consecutive batches that hold at least `members`, after the index of their first member.

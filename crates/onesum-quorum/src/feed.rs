@@ -36,9 +36,6 @@ const MAX_REPAIR_DELAY: Duration = Duration::from_secs(8);
 /// many members. The largest rounds thus get the memory that becomes free.
 const MIN_DEFERRED_COUNT: u32 = 256;
 
-/// With more tasks their accumulators may not all fit, so each round starts as a deferred one.
-const MAX_UNDEFERRED_TASK_COUNT: usize = 8;
-
 /// A closed round asks for memory at this interval, this many times. A replica yields after 32 refusals.
 const MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MEMORY_RETRY_COUNT: usize = 64;
@@ -233,12 +230,7 @@ impl Quorum {
                 continue;
             }
             let member_count = round.members.read().count();
-            let min_count = (checked.deferred_rounds.get(&round.round).copied()).or((state
-                .state()
-                .tasks
-                .len()
-                > MAX_UNDEFERRED_TASK_COUNT)
-                .then_some(MIN_DEFERRED_COUNT));
+            let min_count = checked.deferred_rounds.get(&round.round).copied();
             let has_accumulator = round.round < task.next_round.advance_by(ACCUMULATOR_COUNT)
                 && Some(member_count) >= min_count;
             let mut round_result = Err(Refusal::AccumulatorsFull.into());

@@ -26,7 +26,7 @@ impl ClosedRound {
             .masked
             .remove_mask(
                 Executor::CurrentThread,
-                &sums.releases[0].complete_with(&sums.releases[1]),
+                &sums.releases[0].complete_with(&sums.releases[1]).unwrap(),
             )
             .unwrap();
         Self {
@@ -123,7 +123,7 @@ fn any_two_releases_unmask_and_one_does_not() {
 }
 
 #[test]
-fn a_false_key_blinding_or_pad_of_any_seed_is_skipped() {
+fn a_false_key_blinding_or_pad_is_skipped() {
     let round = ClosedRound::new(Fixture::with_short_rows());
     let (sums, layout, bytes) = (
         &round.sums,
@@ -131,12 +131,14 @@ fn a_false_key_blinding_or_pad_of_any_seed_is_skipped() {
         round.sums.releases[0].to_bytes(),
     );
     let key_size = 4 * layout.degree.coefficient_count();
-    for offset in (0..3).flat_map(|position| {
-        [0, key_size, key_size + 32 * layout.row_count()]
-            .map(|offset| position * bytes.len() / 3 + offset)
-    }) {
+    // The divisors 1 and 2 both divide an error of 2 in the key, and only one divides an error of 1.
+    let offsets = [0, key_size, key_size + 32 * layout.row_count()];
+    for (offset, bit) in offsets
+        .into_iter()
+        .flat_map(|offset| [(offset, 1), (offset, 2)])
+    {
         let mut altered = bytes.to_vec();
-        altered[offset] ^= 1;
+        altered[offset] ^= bit;
         let mut releases = sums.releases[..3].to_vec();
         releases[0] = ReplicaSum::from_bytes(&round.fixture.round, 0, &altered).unwrap();
         let result = sums.masked.unmask(&releases, 2, &sums.row_sums).unwrap();

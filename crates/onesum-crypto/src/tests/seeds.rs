@@ -432,6 +432,7 @@ fn released_pads_are_reduced() {
     assert!(
         sums.releases[0]
             .complete_with(&sums.releases[1])
+            .unwrap()
             .pads
             .iter()
             .all(|pad| *pad < MODULUS)

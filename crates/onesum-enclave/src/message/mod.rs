@@ -84,7 +84,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 11;
+    const VERSION: u8 = 12;
 }
 
 /// The header, the deployment id, the replica index, the confirmed task and the request's tag.
@@ -331,7 +331,7 @@ pub enum Reply {
     },
     /// The replica's part of what unmasks the released set's sum.
     Key {
-        /// The sums of the replica's seeds.
+        /// The weighted sum of the replica's seeds.
         replica_sum: ReleasedKey,
         /// The summed rows whose digest the release has.
         row_sums: Vec<u8>,
@@ -345,5 +345,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 11;
+    const VERSION: u8 = 12;
 }

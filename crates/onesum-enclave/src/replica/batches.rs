@@ -121,7 +121,7 @@ impl SeedHolder {
                 round_key: &self.round_key,
             };
             let unusable = (members.iter().zip(0..))
-                .filter_map(|(member, index)| opener.take_seeds(member).is_err().then_some(index));
+                .filter_map(|(member, index)| opener.check_seeds(member).is_err().then_some(index));
             Ok(Reply::UnusableSeeds(unusable.collect()))
         }))
     }

@@ -100,11 +100,11 @@ impl Replica {
             (sums_bytes + table_bytes, member_count),
             is_closed,
         )?;
-        // Each thread expands one seed beside its sums. Then a growing table is copied, beside the total.
-        let seed_bytes = seed_sums_bytes / usize::from(holder.round.seed_count() - 1);
+        // Each thread expands seeds beside its sums. Then a growing table is copied, beside the total.
         let thread_count = count_threads(&batches);
         let memory = JobMemory {
-            own_bytes: (thread_count * (sums_bytes + seed_bytes)).max(sums_bytes + table_bytes),
+            own_bytes: (thread_count * (sums_bytes + seed_sums_bytes))
+                .max(sums_bytes + table_bytes),
             checked_round: None,
         };
         Ok(Answer::from_job(memory, move || {

@@ -384,8 +384,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 11: 8603a38a",
-            "enclave reply 11: 46e397bc",
+            "enclave call 12: 8603a38a",
+            "enclave reply 12: 46e397bc",
             "host frame 5: dded6f58",
             "enclave frame 4: bbc76fcb"
         ]

@@ -73,11 +73,19 @@ fn a_cached_upload_needs_its_own_proof_envelope_and_round_key() {
 }
 
 #[test]
-fn a_feed_takes_the_cached_seeds() {
+fn a_check_keeps_the_cached_seeds_and_a_feed_takes_them() {
     let submission = prepare(&ROUND, list_selected(&ROUND).next().unwrap());
     let (round_key, cache) = (derive_round_key(), UploadCache::default());
     assert_same_reply(&cache, &[build_view(&submission)], false);
     let batch = (FIXTURE.certify_batch(&ROUND, &[submission])).to_view(REPLICA_INDEX);
+    let opener = SeedOpener {
+        cache: &cache,
+        round: &ROUND,
+        replica_index: REPLICA_INDEX,
+        round_key: &round_key,
+    };
+    opener.check_seeds(&batch.members[0]).unwrap();
+    assert_eq!(cache.count_uploads(), 1);
     let mut sums = BatchSums::new(&ROUND, REPLICA_INDEX).unwrap();
     sums.add_batch(&batch, &round_key, &cache).unwrap();
     assert_eq!((sums.member_count(), cache.count_uploads()), (1, 0));

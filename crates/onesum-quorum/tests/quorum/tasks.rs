@@ -244,3 +244,16 @@ async fn open_round_without_memory_is_checked_once_and_fed_when_it_is_closed() {
     assert_eq!(counter.take_count(), 2 * 4);
     cohort.publish(&quorum, Digest::default()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_members_of_an_open_round_are_fed_beside_many_tasks() {
+    let (enclave, quorum, round) = start_round().await;
+    for task_index in 0..10 {
+        create_task(&quorum, &enclave.fixture, &task_index.to_string(), |_| {}).await;
+    }
+    let source = Arc::default();
+    add_members(&enclave.fixture, &round, 0..3, &source);
+    feed_until_idle(&quorum, &source).await;
+    let counts = [0, 1, 2, 3].map(|index| quorum.get_progress(index, ROUND).map(|set| set.count));
+    assert_eq!(counts, [Some(3); 4]);
+}
