@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
-use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, open_ledger};
+use onesum_storage::{
+    Ledger, LedgerConfig, LedgerError, Transaction, open_ledger, set_etcd_peer_url,
+};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio::task::JoinSet;
@@ -531,4 +533,19 @@ async fn a_member_with_other_data_than_the_majority_is_not_used() {
     let members = cluster.open_ledger("task").await.check_members().await;
     let has_errors = Vec::from_iter(members.iter().map(|member| member.error.is_some()));
     assert_eq!(has_errors, [false, false, true]);
+}
+
+/// The leader ignores a change of the members while it has not applied the previous one, and sends no error.
+#[tokio::test]
+async fn a_change_of_a_member_that_the_leader_ignores_is_repeated() {
+    let cluster = EtcdCluster::start(&[]).await;
+    let endpoints = [cluster.members[cluster.find_leader().await].url.clone()];
+    let move_member = async |index| {
+        let peer_url = (cluster.get_peer_url(index)).replace("127.0.0.1", "localhost");
+        let tls = &cluster.certificates.client;
+        set_etcd_peer_url(&endpoints, tls, &format!("m{index}"), &peer_url).await
+    };
+    for result in join_all((0..3).map(move_member)).await {
+        result.unwrap();
+    }
 }

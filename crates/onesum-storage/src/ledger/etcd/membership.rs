@@ -11,6 +11,8 @@ use super::messages::Request;
 use super::{BULK_TIMEOUT, EtcdLedger, REQUEST_TIMEOUT};
 use crate::LedgerError;
 
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
 /// Gives the member `name` of the cluster at `endpoints` the peer URL `peer_url`. It can be repeated.
 pub async fn set_etcd_peer_url(
     endpoints: &[Url],
@@ -19,7 +21,7 @@ pub async fn set_etcd_peer_url(
     peer_url: &str,
 ) -> Result<(), LedgerError> {
     let cluster = EtcdLedger::open(endpoints, "", Some(tls))?.cluster;
-    let update_member = async {
+    let update_member = async || {
         let members = cluster
             .send_with_retries(MemberListRequest {})
             .await?
@@ -36,9 +38,7 @@ pub async fn set_etcd_peer_url(
         }))
         .await
     };
-    (timeout(REQUEST_TIMEOUT, update_member).await)
-        .map_err(|_| LedgerError::Timeout(REQUEST_TIMEOUT))?
-        .map_err(|status| LedgerError::Unavailable(status.message().to_owned()))
+    retry_change(update_member).await
 }
 
 /// Removes the member `name`, whose data is lost, and lets an empty one join at `peer_url`. It can be repeated,
@@ -50,12 +50,10 @@ pub async fn replace_etcd_member(
     peer_url: &str,
     other_peer_urls: &[String],
 ) -> Result<(), LedgerError> {
-    const RETRY_DELAY: Duration = Duration::from_millis(500);
     let (cluster, peer_urls) = (
         EtcdLedger::open(endpoints, "", Some(tls))?.cluster,
         vec![peer_url.to_owned()],
     );
-    let mut last_error = "no member answers".to_owned();
     let replace_member = async || -> Result<(), tonic::Status> {
         let members = cluster
             .send_with_retries(MemberListRequest {})
@@ -81,10 +79,22 @@ pub async fn replace_etcd_member(
             })
             .await
     };
-    // etcd refuses a change until its members have been connected for 5 s.
+    retry_change(replace_member).await
+}
+
+/// Repeats `change_members` until it succeeds. etcd refuses a change until its members have been connected for 5 s.
+/// Its leader also ignores a change, without a reply, while it has not applied the previous one.
+async fn retry_change<F: Future<Output = Result<(), tonic::Status>>>(
+    change_members: impl Fn() -> F,
+) -> Result<(), LedgerError> {
+    let mut last_error = "no member answers".to_owned();
     let attempts = async {
-        while let Err(status) = replace_member().await {
-            status.message().clone_into(&mut last_error);
+        loop {
+            match timeout(REQUEST_TIMEOUT, change_members()).await {
+                Ok(Ok(())) => return,
+                Ok(Err(status)) => status.message().clone_into(&mut last_error),
+                Err(_) => {}
+            }
             sleep(RETRY_DELAY).await;
         }
     };

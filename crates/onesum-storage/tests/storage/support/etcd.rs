@@ -99,6 +99,10 @@ impl EtcdCluster {
             .send_replace(index.map(|index| self.members[index].proxy.url.clone()));
     }
 
+    pub fn get_peer_url(&self, index: usize) -> &str {
+        &self.members[index].proxy.url
+    }
+
     pub fn get_config(&self, key_prefix: &str, member_indices: &[usize]) -> LedgerConfig {
         LedgerConfig::Etcd {
             endpoints: member_indices
