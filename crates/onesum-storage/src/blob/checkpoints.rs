@@ -203,7 +203,7 @@ impl CheckpointStore {
         join_all(targets.map(|client| client.delete(checkpoint.location.name.clone()))).await;
     }
 
-    /// Returns the names in `directory` and below it, in all stores that answer promptly.
+    /// Returns the names in `directory` and below it. It has every blob that was put, unless all its holders fail.
     pub async fn list(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
         Ok(self.list_copies(directory).await?.into_keys().collect())
     }
@@ -229,10 +229,12 @@ impl CheckpointStore {
         directory: &str,
     ) -> Result<BTreeMap<BlobName, Vec<Arc<StoreClient>>>, BlobError> {
         let directory = parse_list_directory(directory)?;
-        let mut listings = FanOut::start_all(self.0.get_list()?.clients.clone(), |client| {
+        let stores = self.0.get_list()?;
+        let mut listings = FanOut::start_all(stores.clients.clone(), |client| {
             client.list(directory.to_owned())
         });
         listings.wait_for_successes(1).await?;
+        (listings.wait_for_any_holder(stores.checkpoint_requirement)).await;
         listings.wait_for_remaining().await;
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for (client, names) in listings.successes {

@@ -155,6 +155,18 @@ where
         }
     }
 
+    /// Waits while the stores without a result could hold all the copies of a put that met `requirement`.
+    pub async fn wait_for_any_holder(&mut self, requirement: Requirement) {
+        while !self.running.is_empty() {
+            let running = self.running.iter().map(|call| &call.client);
+            let silent = running.chain(self.failures.iter().map(|(client, _)| client));
+            if !requirement.is_met(&Vec::from_iter(silent.map(|client| &client.zone))) {
+                break;
+            }
+            self.join_next_call().await;
+        }
+    }
+
     /// Waits until every running call has finished or timed out.
     pub async fn wait_for_all(&mut self) {
         while !self.running.is_empty() {

@@ -1,6 +1,7 @@
 //! The placement of copies in zones, over seeded random layouts and faults, in virtual time.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_storage::CopyCheck::Presence;
@@ -9,6 +10,7 @@ use onesum_storage::{Backend, BlobError, BlobStore, Zone, assess_zone_losses, se
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep};
 
 use crate::support::list_errors;
 use crate::support::memory::{CONTENT, Fixture};
@@ -228,4 +230,25 @@ async fn reads_stay_in_the_local_zone_while_that_works() {
         fixture.faults[index].inject_always(Fault::FailBefore, |_| true);
     }
     read_all().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_waits_for_a_slow_holder_but_not_for_a_lost_zone() {
+    let fixture = Fixture::with_zones(&["a", "a", "b", "b", "c", "c"], 3, None).await;
+    let name = fixture.put_checkpoint().await.name;
+    let holders = fixture.list_holders(&name).await;
+    let block_store =
+        |index: usize| fixture.faults[index].inject_always(Fault::BlockBefore, |_| true);
+    let _lost_zone = [holders[0], holders[0] ^ 1].map(block_store);
+    // The second listing knows that the holders are slow.
+    for _ in 0..2 {
+        let (delay, start_time) = (block_store(holders[1]), Instant::now());
+        let end_delay = async {
+            sleep(Duration::from_secs(2)).await;
+            delay.release().await;
+        };
+        let (names, ()) = tokio::join!(fixture.checkpoints.list("checkpoints"), end_delay);
+        assert_eq!(names, Ok([name.clone()].into()));
+        assert!(start_time.elapsed() < Duration::from_secs(3));
+    }
 }
