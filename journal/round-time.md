@@ -87,3 +87,38 @@ and a shorter interval would multiply the 130 GB of checkpoints. The result is f
 On one host, at the half rate, an update costs 1.02 times the CPU of release 0.4.0, against a target of 0.65. The three pairs gave 63.2, 62.7 and 61.6 ms against 69.9, 61.3 and 61.3.
 The replicas and their launchers fell from 47.5 to 29.2 ms, and the target leaves them about 6. The aggregators stayed at 27 ms, although they now run without resident staging.
 For floats, commit bb19de12 gave 40.2, 40.2 and 44.9 ms against 49.4, 45.7 and 45.0: 0.88 times, against a target of 0.55. The replicas and their launchers take 22.5 ms of the 25 that the target allows.
+
+## One host, before the work on overload and small tasks
+
+These are single runs of 0f3c66ad on an idle virtual machine with 32 vCPUs of AMD EPYC, which also ran the generator. All sums were exact, and every on-time phone got a receipt.
+The commands are `benchmarks/round/one-host scenarios/full-size.toml 70101 OUTPUT` and the same with `scenarios/small-tasks.toml 70102`.
+
+| | Full size | Limit | 30 small tasks | Limit |
+|---|--:|--:|--:|--:|
+| Members | 27,427 | | 39,073 | |
+| The round, to its last result, s | 180.6 | 180.2 | 123.5 | 120.2 |
+| Server CPU per update, ms | 69.6 | 29 | 43.1 | 9 |
+| Of that: aggregators; replicas and launchers | 35.5; 29.9 | 14.4; 15.0 | 10.4; 20.1 | |
+| Stores; etcd | 1.8; 2.4 | | 6.6; 6.1 | |
+| Uploads in a commit | 34.9 | | 1.5 | |
+| Last bytes: 50%; 90%; all, s | 90.0; 151.1; 178.9 | | 51.2; 92.6; 120.0 | |
+| Verdicts: 50%; 90%; all, s | 90.9; 152.1; 179.0 | | 51.5; 92.9; 120.2 | |
+| Results: 50%; 90%; all, s | 179.2 | | 122.1; 123.2; 123.4 | |
+| Cores until 90% of the verdicts: computing; kernel; disk; idle | 71%; 10%; 0%; 19% | | 63%; 16%; 6%; 14% | |
+| The generator's CPU per member, ms | 89.6 | | 24.6 | |
+
+| Mean seconds from last byte to verdict | All | Check | Certify | Wait for the commit | Add and store | Append | Watermark |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Full size, typical | 0.84 | 0.02 | 0.33 | 0.35 | 0.11 | 0.01 | 0.03 |
+| Full size, slowest 1% | 1.60 | 0.02 | 0.51 | 0.53 | 0.16 | 0.01 | 0.38 |
+| Small tasks, typical | 0.33 | 0.00 | 0.19 | 0.06 | 0.02 | 0.01 | 0.06 |
+| Small tasks, slowest 1% | 1.46 | 0.00 | 0.83 | 0.14 | 0.11 | 0.08 | 0.31 |
+
+**The limits.** The deadline fixes a round's length, and the result then needs a release and two durable writes. The CPU limits count each stage's operations on a 3 GHz core with full batches, times 1.6 for a busy hardware thread.
+A full-size upload needs 9 ms at the aggregator, mostly for decryption, BLAKE3 and the fold, and 9 ms at the replicas for transforms, seed expansion and proofs. A small one needs 4.2 ms at the replicas, 0.6 ms at the aggregator, and a sixteenth of a batch (3.2 ms) and of a commit (2.5 ms).
+
+**Why the last were last.** The last uploads are the phones' own: slow uplinks, and the burst at the deadline. Of the small tasks' slowest receipts, 83% were in one interval of 10 s, at all nodes alike.
+Their results waited for each other at the replicas: a release took 0.6 s at the median and a decision 0.9 s, against 0.05 and 0.01 s for one round alone.
+
+**What that says.** The host is busy, so each process must do less. The generator takes more than half of the full-size run's CPU. Of the full-size aggregators' 35.5 ms, only 26.8 fall after the first complete upload:
+the report's interval also has the minutes in which the generator proves ahead.

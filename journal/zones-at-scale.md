@@ -8,6 +8,8 @@ One host of 32 cores holds neither load together with its generator, and has no 
   It carries 3 GB/s, and one of the available machines takes about 200 MB/s, so 16 aggregators must survive the loss.
 - **B.** Does one deployment serve 400,000 phones every 180 s in 50 tasks, through the same loss? At which dimensions, and what breaks first?
 - **C.** Does `scenarios/fifty-tasks.toml` complete on an idle host of 32 cores? Every try on the shared development host was spoiled by its load.
+- **D.** After the work on overload and small tasks, does B's mixed load survive the loss of a zone for three consecutive rounds, and at which load does it fail?
+  One host carries a fifth of its 1,850 uploads a second, with 84% of its cores busy. So it cannot show what ten aggregators do to batch sizes, or what a zone's loss does to four replicas and to 20,000 open connections.
 
 ## Method
 

@@ -75,7 +75,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--zone", default="", help="this machine's zone or region")
     parser.add_argument(
-        "--address", default="", help="the IP address at which other machines reach it"
+        "--address",
+        default="",
+        help="the IP address at which other machines reach it; enables the count of sent bytes",
     )
     arguments = parser.parse_args()
     cpu_model = (
@@ -91,12 +93,13 @@ def main() -> None:
     )
 
     closed_bytes: Counter[str] = Counter()
-    closings = subprocess.Popen(
-        [*SOCKET_COMMAND, "--events"], stdout=subprocess.PIPE, text=True
-    )
-    threading.Thread(
-        target=count_sent_bytes, args=(closings.stdout, closed_bytes), daemon=True
-    ).start()
+    if arguments.address:
+        closings = subprocess.Popen(
+            [*SOCKET_COMMAND, "--events"], stdout=subprocess.PIPE, text=True
+        )
+        threading.Thread(
+            target=count_sent_bytes, args=(closings.stdout, closed_bytes), daemon=True
+        ).start()
     while True:
         now = time.time()
         sample = {
@@ -104,7 +107,7 @@ def main() -> None:
             "cpu": read_cpu_seconds(),
             "processes": read_processes(),
         }
-        if int(now) % SOCKET_INTERVAL_SECONDS == 0:
+        if arguments.address and int(now) % SOCKET_INTERVAL_SECONDS == 0:
             sent_bytes = Counter(dict(closed_bytes))
             count_sent_bytes(
                 subprocess.check_output(SOCKET_COMMAND, text=True).splitlines(),

@@ -366,6 +366,13 @@ def main() -> None:
         "Processors:",
         dict(Counter(machine.header["cpu_model"] for machine in machines)),
     )
+    commit_sizes = [
+        record["entry_count"]
+        for log in logs.values()
+        for record in log["commit ended"]
+        if start < record["time"] < end
+    ]
+    print(f"Commits: {len(commit_sizes)}, of {fmean(commit_sizes):.1f} uploads each.")
     print_phases(uploads, events, start)
     print_receipts(uploads, start)
     stages = (
