@@ -44,6 +44,8 @@ const TASK_GROUP_OFFSETS: Range<u64> = 2..4;
 /// Two in three groups from this one on have a delegate, who reshapes the task.
 const FIRST_DELEGATE_GROUP: u64 = 35;
 const GROUP_SIZE: u64 = 50;
+/// One process would take 20 minutes for a whole group with roster or task scripts.
+const LONG_SCRIPT_PART_SIZE: u64 = 10;
 /// One in this many groups has six replicas.
 const SIX_REPLICA_INTERVAL: u64 = 4;
 /// The share of seeds in which the owners change the roster.
@@ -168,11 +170,18 @@ pub fn get_group_index(seed: u64) -> u64 {
     seed / GROUP_SIZE
 }
 
-/// Splits a non-empty range at the boundaries of groups.
+/// Splits a non-empty range at the boundaries of groups, and a group with long scripts into several parts.
 pub fn split_into_groups(seeds: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    (get_group_index(seeds.start)..=get_group_index(seeds.end - 1)).map(move |group_index| {
-        let start = group_index * GROUP_SIZE;
-        start.max(seeds.start)..start.saturating_add(GROUP_SIZE).min(seeds.end)
+    (get_group_index(seeds.start)..=get_group_index(seeds.end - 1)).flat_map(move |group_index| {
+        let (group, start) = (GroupPlan::draw(group_index), group_index * GROUP_SIZE);
+        let end = start.saturating_add(GROUP_SIZE).min(seeds.end);
+        let part_size = match group.has_roster_scripts || group.has_task_scripts {
+            true => LONG_SCRIPT_PART_SIZE,
+            false => GROUP_SIZE,
+        };
+        (start.max(seeds.start)..end)
+            .step_by(part_size as usize)
+            .map(move |start| start..start.saturating_add(part_size).min(end))
     })
 }
 
