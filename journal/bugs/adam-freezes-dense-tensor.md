@@ -9,5 +9,6 @@
 **Fix.** The excess over the error alone must also be within five standard errors, plus one changed float for each float beyond the threshold.
 
 **Cost.** None in speed. The range is narrower, but not empty: a change that one round's mean square cannot distinguish from the error still gives no step. The linked entry has the bound.
+**Still open:** that range. Carrying the removed values into the next round's mean would end it, since a steady change outgrows the error. That needs another model-sized array in each checkpoint, and was not built.
 
-**Test.** `a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change` in `onesum-training`.
+**Test.** `a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change` in `onesum-training`, and the expected failure beside it.

@@ -12,4 +12,4 @@
 
 **What remains.** A loss of batch files that no aggregator sees as a lost checkpoint is noticed only when a replica needs one, and then only by the leader. The other aggregators sign receipts until the close. That takes up to 5 s, or the longer wait of a round under its minimum. Checking every batch file periodically would end that, at one read for each commit of the round.
 
-**Test.** The two tests of batch files in the aggregator's `tests/lost_checkpoints.rs`.
+**Test.** The tests of batch files in the aggregator's `tests/lost_checkpoints.rs`. One is an expected failure for what remains.

@@ -219,3 +219,27 @@ fn a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers() {
         "known issue: a float within both limits is clipped, to {mean}"
     );
 }
+
+/// Known issue: If a schema's clips permit only a fraction of its `clip_norm`, updates are limited to the same fraction of a model's clip norm. The trainer reports the whole norm.
+/// Remedy: Keep `clip_norm` below `clip` times the square root of the number of floats.
+#[test]
+#[should_panic(expected = "known issue: an update within the clip norm is scaled")]
+fn a_clip_norm_applies_as_stated_if_the_clips_permit_less_than_that_of_the_schema() {
+    let measure_norm = |schema_clip_norm: f64| {
+        let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": 0.5, "clip_norm": schema_clip_norm,
+            "noise_multiplier": 0, "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
+        let schema = Schema::from_json(&text.to_string()).unwrap();
+        let digest = build_model().with_clip_norm(2.0).unwrap().digest();
+        let mean = compute_mean(&schema, digest, (1.0, &BTreeMap::new()), 1);
+        let Values::Float64(values) = &mean.tensors[0].values else {
+            panic!("the schema has float64");
+        };
+        values.iter().sum::<f64>() / 20.0
+    };
+    assert!((measure_norm(10.0) - 1.0).abs() < 1e-4);
+    let norm = measure_norm(200.0);
+    assert!(
+        (norm - 1.0).abs() < 1e-4,
+        "known issue: an update within the clip norm is scaled, to {norm}"
+    );
+}

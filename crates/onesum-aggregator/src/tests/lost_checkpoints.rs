@@ -112,3 +112,39 @@ async fn a_round_closes_once_restarted_replicas_need_a_lost_batch_file() {
     (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
     cluster.assert_next_round_publishes(&node).await;
 }
+
+/// Known issue: If every copy of a batch file is lost and no checkpoint is, only the leading aggregator notices. The others sign receipts for the lost round until it closes: for 5 s, or for a round's duration under the floor.
+/// Remedy: After the loss of stores in two zones, abort the open round.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: another node signed a receipt")]
+async fn no_node_signs_a_receipt_once_the_leader_has_missed_a_batch_file() {
+    let cluster = Cluster::new(2);
+    let leader = cluster.start_node().await;
+    cluster.fill_round(&leader, 3).await;
+    let faults = FaultInjector::new();
+    let _lease_outage = faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::Commit, "head/clock")
+    });
+    let follower = (cluster.start_node_on(cluster.open_dependencies(&faults))).await;
+    cluster.fill_round(&follower, 1).await;
+    let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&follower).await, 1);
+    for store in &cluster.stores {
+        for name in store.list("batches").await.unwrap() {
+            store.delete(&name).await.unwrap();
+        }
+    }
+    // The leader reads the batch files again, since its cache ends with it.
+    crash(leader).await;
+    restart_replicas(&cluster);
+    let leader = cluster.spawn_node().await;
+    wait_until_async("the leader names the loss", async || {
+        (leader.get("/readyz").await).is_err_and(|problem| problem.detail.contains("have lost"))
+    })
+    .await;
+    wait_until_async("the other node answers", async || {
+        let problem = follower.upload(&late_phones[0]).await.err();
+        let problem = problem.expect("known issue: another node signed a receipt");
+        problem.detail.contains("lost a checkpoint")
+    })
+    .await;
+}

@@ -89,3 +89,16 @@ fn a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change() {
     let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
     assert!(mean_step > 0.3, "the mean step is {mean_step}");
 }
+
+/// Known issue: With `FedAdam`, a tensor does not move while its mean change stays below 0.07 to 0.7 deviations of the rounding error, beside a tensor with a large change.
+/// Remedy: Raise `value_bits`, or use `FedAvg`.
+#[test]
+#[should_panic(expected = "known issue: the change gave no step")]
+fn a_dense_change_far_below_the_error_moves_its_tensor_beside_a_large_change() {
+    let steps = compute_steps_with_bias(&[1.3e-5; LENGTH], 0.9);
+    let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
+    assert!(
+        mean_step > 0.02,
+        "known issue: the change gave no step: {mean_step}"
+    );
+}
