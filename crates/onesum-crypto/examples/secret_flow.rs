@@ -17,7 +17,7 @@ fn main() {
     testing::DECLASSIFIER.get_or_init(|| mark_public);
     testing::CLASSIFIER.get_or_init(|| mark_secret);
     for backend in Backend::list_supported() {
-        // Their seeds are checked in different ways. Only the second layout has syndromes.
+        // Only the second layout has syndromes.
         for dimension in [1_000, 4_000] {
             backend.run_scoped(|| check_roles(dimension));
         }

@@ -126,9 +126,9 @@ pub enum Rejection {
     /// A replica's seeds give other link shares.
     #[error("link_shares do not match the seeds")]
     LinkShares,
-    /// The seed at this index gives other syndrome shares.
-    #[error("syndrome_shares do not match seed {0}")]
-    SyndromeShares(usize),
+    /// A replica's seeds give other syndrome shares.
+    #[error("syndrome_shares do not match the seeds")]
+    SyndromeShares,
 }
 
 /// Seeds cannot be dealt, opened, forwarded or added.

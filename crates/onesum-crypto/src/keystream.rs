@@ -4,11 +4,12 @@ use std::convert::Infallible;
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes256Enc, Block};
-use bytemuck::Pod;
+use bytemuck::{Pod, cast_slice_mut};
 use hpke::rand_core::utils::next_word_via_fill;
 use hpke::rand_core::{TryCryptoRng, TryRng};
 use zeroize::Zeroizing;
 
+use crate::buffer::Buffer;
 use crate::constant_time::classify;
 use crate::errors::RandomnessError;
 use crate::simd::{MAX_LANES, Simd, dispatch};
@@ -18,6 +19,9 @@ const BLOCK_SIZE: usize = 16;
 /// Counters that are written before they are encrypted in place. They stay in the first-level cache,
 /// and are whole batches for each backend of `aes` on x86-64.
 const BLOCKS_PER_PASS: usize = 960;
+
+/// The most blocks in a part of [`read_streams`]. Three parts fit the first-level cache.
+pub(crate) const MAX_PART_LENGTH: usize = 512;
 
 /// Returns BLAKE3 `derive_key(label, concatenation of parts)`, and erases the hasher.
 pub(crate) fn derive_digest(label: &str, parts: &[&[u8]]) -> [u8; 32] {
@@ -52,7 +56,7 @@ impl Keystream {
 
     /// Overwrites `values` with the next little-endian integers.
     pub fn fill<T: Pod>(&mut self, values: &mut [T]) {
-        self.write_bytes(bytemuck::cast_slice_mut(values));
+        self.write_bytes(cast_slice_mut(values));
     }
 
     /// Discards the next `size` bytes.
@@ -83,6 +87,41 @@ impl Keystream {
     fn encrypt_current_block(&mut self) {
         *self.block = encode_counter(self.nonce, self.position / BLOCK_SIZE as u64);
         self.cipher.encrypt_block((&mut *self.block).into());
+    }
+}
+
+/// Reads the first `block_count` blocks of all `streams`, part by part, so that their counters are written once.
+/// `consume` gets the index of a part's first block, that of the stream, and the part.
+///
+/// # Panics
+///
+/// If `streams` is empty, or unless all have one nonce and are at their start.
+pub(crate) fn read_streams(
+    streams: &[&Keystream],
+    block_count: usize,
+    mut consume: impl FnMut(usize, usize, &[u128]),
+) {
+    let nonce = streams[0].nonce;
+    assert!(
+        (streams.iter()).all(|stream| (stream.nonce, stream.position) == (nonce, 0)),
+        "streams have different nonces, or one was read before"
+    );
+    let mut buffer = Buffer::<u128>::new(2 * MAX_PART_LENGTH);
+    let (counters, words) = buffer.split_at_mut(MAX_PART_LENGTH);
+    for start in (0..block_count).step_by(MAX_PART_LENGTH) {
+        let length = MAX_PART_LENGTH.min(block_count - start);
+        let (counters, words) = (
+            cast_slice_mut(&mut counters[..length]),
+            &mut words[..length],
+        );
+        dispatch!(|simd| write_counters(simd, nonce, start as u64, counters));
+        for (stream_index, stream) in streams.iter().enumerate() {
+            let output = Block::cast_slice_from_core_mut(cast_slice_mut(words));
+            (stream.cipher)
+                .encrypt_blocks_b2b(Block::cast_slice_from_core(counters), output)
+                .expect("counters and words have one length");
+            consume(start, stream_index, words);
+        }
     }
 }
 

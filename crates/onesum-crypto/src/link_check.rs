@@ -1,9 +1,12 @@
 //! Checks the link shares `t_j` of many uploads in one equation for each prime and fold. It runs in
 //! constant time.
 //!
-//! A fold combines the `c_i`, the blocks and all uploads' seeds under private weights. Its left side is
-//! then the inner product of `a` with the sum of each upload's `c * k(1 / X)`, which is added up by
-//! its evaluations. So an upload takes only forward transforms. See journal/seed-check.md.
+//! Replica `r` checks only the sum of `(j - r) * t_j`, whose key `k` is the sum of `(j - r) * k_j`. Two replicas'
+//! sums differ by a multiple of the sum of all `t_j`, and the link needs no more than that.
+//!
+//! A fold combines the blocks and all uploads' `c_i` under private weights. Its left side is then the inner
+//! product of `a` with the sum of each upload's `c * k(1 / X)`, which is added up by its evaluations. So an
+//! upload takes only forward transforms. See journal/weighted-link-check.md.
 
 use subtle::{Choice, ConstantTimeEq};
 
@@ -13,30 +16,27 @@ use crate::fold::{FOLD_COUNT, FoldedStripe, fold_residues, sample_fold_weights};
 use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::link::{GAMMA_COUNT, LinkResidues};
-use crate::modular::{Coefficient, Modulus, add_multiples, add_products, scale_residues};
+use crate::modular::{Modulus, add_multiples, add_products, scale_residues};
+use crate::ntt::Twiddles;
 use crate::prime::Prime;
 use crate::ring::{reduce_residues, sum_products};
 use crate::round::RoundParameters;
 use crate::simd::dispatch;
-use crate::tile::{RESIDUE_BITS, TILE_LENGTH};
+use crate::tile::RESIDUE_BITS;
 
-/// With at most this many primes, the sum is computed modulo each of them. That needs no inverse
-/// transform.
-const MAX_DIRECT_PRIME_COUNT: usize = 5;
-
-/// Otherwise it is computed once over the integers, from this many primes. Their product is about 2^120.
-const BASIS_LENGTH: usize = 4;
+/// The sum is computed over the integers, from this many primes. Their product is about 2^90.
+const BASIS_LENGTH: usize = 3;
 
 /// A CRT term for each prime of the basis, and their quotient.
 const ROW_COUNT: usize = BASIS_LENGTH + 1;
 
-/// The most uploads in one sum. A folded `c` has a norm below 2^72.3 and a folded key one below 2^40.3,
-/// if each is within 1.1 times the largest expected norm, which no choice of seeds changes. By the
-/// Cauchy-Schwarz inequality, the integers of a sum are then below 2^117.6.
+/// The most uploads in one sum. A key has a norm below 2^14, and `Pi` follows it, so the projection of each of
+/// its shifts has one below 2^18.5. A `gamma` has a norm below 2^34 and a weight is at most 2^29. So the
+/// integers of a sum are below 2^88.5, except with a probability of 2^-275 for each choice of seeds.
 pub(crate) const MAX_UPLOAD_COUNT: usize = 32;
 
-/// The columns, the keys and their products are each divided by 2^32.
-const RADIX_POWER: u32 = 3;
+/// The columns and their products with the keys are each divided by 2^32.
+const RADIX_POWER: u32 = 2;
 
 /// Columns whose CRT terms stay in the first-level cache for all primes.
 const PART_LENGTH: usize = 1024;
@@ -48,11 +48,10 @@ pub(crate) struct LinkChecker {
 }
 
 struct Fold {
+    /// For each index in a sum, and each `gamma`.
     gamma_weights: Buffer<i32>,
     block_weights: Buffer<u32>,
-    /// For each index in a sum, and each seed that the replica holds.
-    seed_weights: Buffer<i32>,
-    /// The canonical coefficients of `sum(block_weights[b] * a_b)`, by part and prime. It may be empty.
+    /// The canonical coefficients of `sum(block_weights[b] * a_b(1 / X))`, by part and prime. It may be empty.
     polynomials: Buffer<[u32; PART_LENGTH]>,
 }
 
@@ -69,8 +68,9 @@ pub(crate) struct LinkSum {
 
 struct Scratch {
     columns: Buffer<FoldedStripe>,
-    key: Buffer<i64>,
-    /// Two polynomials. After the interpolation, the quotients of each fold.
+    /// The evaluations of `k(1 / X)`, by prime of the basis. After the interpolation, the quotients of each fold.
+    keys: Buffer<u32>,
+    /// One polynomial.
     residues: Buffer<u32>,
 }
 
@@ -78,11 +78,13 @@ impl LinkChecker {
     pub fn new(round: &RoundParameters, randomness: &[u8; 32]) -> Self {
         let (layout, degree) = (&round.layout, round.layout.degree);
         let mut keystream = Keystream::new("onesum v3 replica challenge", randomness, 0);
-        let seed_count = MAX_UPLOAD_COUNT * (round.seed_count - 1);
         let folds = [(); FOLD_COUNT].map(|()| Fold {
-            gamma_weights: sample_fold_weights(degree, &mut keystream, GAMMA_COUNT),
+            gamma_weights: sample_fold_weights(
+                degree,
+                &mut keystream,
+                MAX_UPLOAD_COUNT * GAMMA_COUNT,
+            ),
             block_weights: degree.sample_weights(&mut keystream, layout.block_count),
-            seed_weights: sample_fold_weights(degree, &mut keystream, seed_count),
             polynomials: Buffer::new(count_stored_residues(layout) / PART_LENGTH),
         });
         let mut checker = Self {
@@ -98,7 +100,7 @@ impl LinkChecker {
     /// The memory of a checker of `round`, in bytes.
     pub fn get_memory_size(round: &RoundParameters) -> usize {
         let layout = &round.layout;
-        let weight_count = GAMMA_COUNT + layout.block_count + MAX_UPLOAD_COUNT * round.seed_count;
+        let weight_count = MAX_UPLOAD_COUNT * GAMMA_COUNT + layout.block_count;
         size_of::<Self>()
             + FOLD_COUNT * (weight_count + count_stored_residues(layout)) * size_of::<u32>()
     }
@@ -113,13 +115,13 @@ impl LinkChecker {
             upload_count: 0,
             scratch: Scratch {
                 columns: Buffer::new(layout.stripe_count()),
-                key: Buffer::new(length),
-                residues: Buffer::new(2 * length),
+                keys: Buffer::new(list_basis(layout).len() * length),
+                residues: Buffer::new(length),
             },
         }
     }
 
-    /// Adds the claim that each of `claims`, by key, prime and block, is `<c_i, a_b * k_j>`.
+    /// Adds the claim that each of `claims`, by prime and block, is `<c_i, a_b * key>`.
     ///
     /// # Panics
     ///
@@ -128,21 +130,24 @@ impl LinkChecker {
         &self,
         sum: &mut LinkSum,
         columns: &Columns,
-        keys: &[Buffer<i8>],
+        key: &[i16],
         claims: &[LinkResidues],
     ) {
         let (layout, scratch) = (&self.round.layout, &mut sum.scratch);
         let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
+        for (&prime, residues) in basis.iter().zip(scratch.keys.chunks_mut(length)) {
+            dispatch!(|_simd| write_conjugate(prime, key, residues));
+            (layout.degree.get_twiddles(prime)).transform_forward(residues);
+        }
         let products = sum.products.chunks_mut(basis.len() * length);
         for (fold_index, (fold, products)) in self.folds.iter().zip(products).enumerate() {
-            let seed_weights = &fold.seed_weights[sum.upload_count * keys.len()..][..keys.len()];
-            for (&prime, sums) in layout.primes().iter().zip(sum.claims.iter_mut()) {
-                sums[fold_index] += fold.combine_claims(prime, seed_weights, claims);
+            let weights = &fold.gamma_weights[sum.upload_count * GAMMA_COUNT..][..GAMMA_COUNT];
+            for (sums, claims) in sum.claims.iter_mut().zip(claims.chunks(layout.block_count)) {
+                sums[fold_index] += fold.combine_claims(weights, claims);
             }
             for (folded, stripe) in scratch.columns.iter_mut().zip(columns.list_stripes()) {
-                dispatch!(|_simd| folded.fold_columns(stripe, &fold.gamma_weights));
+                dispatch!(|_simd| folded.fold_columns(stripe, weights));
             }
-            dispatch!(|_simd| fold_keys(keys, seed_weights, &mut scratch.key));
             for (&prime, products) in basis.iter().zip(products.chunks_mut(length)) {
                 if sum.upload_count == 0 {
                     products.fill(0);
@@ -185,6 +190,7 @@ impl LinkChecker {
         let layout = &self.round.layout;
         let length = layout.degree.coefficient_count();
         let (mut block, mut sums) = (Buffer::new(length), Buffer::new(FOLD_COUNT * length));
+        let mut twiddles = Twiddles::allocate(length);
         for &prime in layout.primes() {
             // It cancels the factors of the products and of the inverse transform.
             let factor = i128::from(prime.compute_crt_factor(&[prime], length, 0));
@@ -197,9 +203,9 @@ impl LinkChecker {
                 }
             }
             // The cached table of each prime would stay in a replica's memory, which needs only the basis's.
-            let twiddles = layout.degree.compute_twiddles(prime);
+            layout.degree.write_twiddles(prime, &mut twiddles);
             for (fold, sums) in self.folds.iter_mut().zip(sums.chunks_mut(length)) {
-                twiddles.transform_inverse(sums);
+                twiddles.transform_transposed(sums);
                 let parts = fold.polynomials.chunks_mut(layout.prime_count);
                 for (parts, coefficients) in parts.zip(sums.as_chunks().0) {
                     parts[prime.index] = *coefficients;
@@ -213,7 +219,7 @@ impl LinkChecker {
     fn subtract_evaluations(&self, sum: &mut LinkSum) {
         let layout = &self.round.layout;
         let (basis, length) = (list_basis(layout), layout.degree.coefficient_count());
-        let block = &mut sum.scratch.residues[..length];
+        let block = &mut *sum.scratch.residues;
         for (&prime, claims) in basis.iter().zip(sum.claims.iter_mut()) {
             let cofactor = prime.raise_to_power(prime.invert_cofactor(basis, 1), prime.value - 2);
             let rows: [_; FOLD_COUNT] = std::array::from_fn(|fold_index| {
@@ -235,18 +241,20 @@ impl LinkChecker {
     fn subtract_sampled(&self, sum: &mut LinkSum) {
         let layout = &self.round.layout;
         let length = layout.degree.coefficient_count();
-        let mut block = Buffer::new(length);
+        let mut twiddles = Twiddles::allocate(length);
         for &prime in &layout.primes()[BASIS_LENGTH..] {
-            let (twiddles, factors) = (
-                layout.degree.compute_twiddles(prime),
+            let (block, factors) = (
+                &mut sum.scratch.residues,
                 compute_row_factors(layout, prime),
             );
             let inverse_length = prime.raise_to_power(length as u32, prime.value - 2);
-            self.round.sample_mask_polynomial(0, prime, &mut block);
-            reduce_residues(prime, &mut block);
-            twiddles.transform_inverse(&mut block);
+            layout.degree.write_twiddles(prime, &mut twiddles);
+            self.round.sample_mask_polynomial(0, prime, block);
+            reduce_residues(prime, block);
+            twiddles.transform_transposed(block);
             for (fold_index, fold) in self.folds.iter().enumerate() {
-                let product = multiply_integers(sum.get_rows(fold_index, 0), &factors, &block);
+                let rows = sum.get_rows(fold_index, 0);
+                let product = multiply_integers(rows, &factors, &sum.scratch.residues);
                 sum.claims[prime.index][fold_index] -=
                     fold.weigh_block(prime, 0, product, inverse_length);
             }
@@ -278,12 +286,16 @@ impl LinkChecker {
 
 impl LinkSum {
     /// Replaces the scaled evaluations by the CRT terms of the integers, and computes their quotients.
+    /// It replaces `X` by `1 / X`, which changes no inner product if `a` has the same replacement.
     fn interpolate_products(&mut self, layout: &Layout) {
         let length = layout.degree.coefficient_count();
         let folds = self.products.chunks_mut(BASIS_LENGTH * length);
-        for (terms, quotients) in folds.zip(self.scratch.residues.chunks_mut(length)) {
+        for (terms, quotients) in folds.zip(self.scratch.keys.chunks_mut(length)) {
             for (&prime, terms) in list_basis(layout).iter().zip(terms.chunks_mut(length)) {
-                layout.degree.get_twiddles(prime).transform_inverse(terms);
+                layout
+                    .degree
+                    .get_twiddles(prime)
+                    .transform_transposed(terms);
             }
             dispatch!(|_simd| write_quotients(terms, quotients));
         }
@@ -292,9 +304,9 @@ impl LinkSum {
     /// Returns the interpolated rows of one fold, from the column `start` on. With `Q` the basis's product
     /// and `t` the term of its prime `q`, an integer is `sum(t * Q / q) - quotient * Q`.
     fn get_rows(&self, fold_index: usize, start: usize) -> [&[u32]; ROW_COUNT] {
-        let length = self.scratch.key.len();
+        let length = self.scratch.residues.len();
         std::array::from_fn(|index| match index {
-            BASIS_LENGTH => &self.scratch.residues[fold_index * length + start..],
+            BASIS_LENGTH => &self.scratch.keys[fold_index * length + start..],
             _ => &self.products[(fold_index * BASIS_LENGTH + index) * length + start..],
         })
     }
@@ -303,12 +315,8 @@ impl LinkSum {
 impl Scratch {
     /// Adds the evaluations of `columns * key(1 / X)` to `products`.
     fn add_correlation(&mut self, layout: &Layout, prime: Prime, products: &mut [u32]) {
-        let (columns, key) = self.residues.split_at_mut(products.len());
-        let twiddles = layout.degree.get_twiddles(prime);
-        i64::write_residues(prime, &self.key, key);
-        twiddles.transform_forward(key);
-        // Reversing the evaluations replaces each point by its inverse.
-        dispatch!(|_simd| key.reverse());
+        let (columns, twiddles) = (&mut *self.residues, layout.degree.get_twiddles(prime));
+        let key = &self.keys[prime.index * columns.len()..][..columns.len()];
         for (folded, residues) in self.columns.iter().zip(columns.as_chunks_mut().0) {
             dispatch!(|simd| folded.write_residues(Modulus::new(simd, prime), residues));
         }
@@ -324,20 +332,15 @@ impl Fold {
         i128::from(prime.reduce_secret(product)) * weight
     }
 
-    /// Returns a weighted sum of the `claims` modulo `prime`. Its magnitude is below 2^62.
-    fn combine_claims(&self, prime: Prime, seed_weights: &[i32], claims: &[LinkResidues]) -> i128 {
+    /// Returns the weighted sum of the `claims` of one prime. Each block adds less than 2^91 in magnitude.
+    fn combine_claims(&self, gamma_weights: &[i32], claims: &[LinkResidues]) -> i128 {
         let weigh_block = |(residues, weight): (&LinkResidues, &u32)| {
-            i128::from(fold_residues(residues, &self.gamma_weights)) * i128::from(*weight)
+            i128::from(fold_residues(residues, gamma_weights)) * i128::from(*weight)
         };
-        let weigh_seed = |(claims, weight): (&[LinkResidues], &i32)| {
-            let blocks = claims[prime.index * self.block_weights.len()..]
-                .iter()
-                .zip(self.block_weights.iter());
-            i128::from(prime.reduce_secret(blocks.map(weigh_block).sum())) * i128::from(*weight)
-        };
-        (claims.chunks(claims.len() / seed_weights.len()))
-            .zip(seed_weights)
-            .map(weigh_seed)
+        claims
+            .iter()
+            .zip(self.block_weights.iter())
+            .map(weigh_block)
             .sum()
     }
 }
@@ -345,15 +348,12 @@ impl Fold {
 /// A single block is sampled again for each sum. That is slower than storing it, but a replica has
 /// memory for the polynomials of only a few tasks.
 fn stores_polynomials(layout: &Layout) -> bool {
-    layout.prime_count > MAX_DIRECT_PRIME_COUNT && layout.block_count > 1
+    layout.prime_count > BASIS_LENGTH && layout.block_count > 1
 }
 
 /// Lists the primes modulo which a [`LinkSum`] holds its products.
 fn list_basis(layout: &Layout) -> &'static [Prime] {
-    match layout.prime_count <= MAX_DIRECT_PRIME_COUNT {
-        true => layout.primes(),
-        false => &layout.primes()[..BASIS_LENGTH],
-    }
+    &layout.primes()[..layout.prime_count.min(BASIS_LENGTH)]
 }
 
 /// Counts the residues of [`Fold::polynomials`].
@@ -381,21 +381,16 @@ fn multiply_integers(
         .sum()
 }
 
-/// Writes `sum(weights[j] * keys[j])`.
+/// Writes the coefficients of `key(1 / X)`, below 2q.
 #[inline(always)]
-fn fold_keys(keys: &[Buffer<i8>], weights: &[i32], sums: &mut [i64]) {
-    for (tile_index, sums) in sums.as_chunks_mut::<TILE_LENGTH>().0.iter_mut().enumerate() {
-        sums.fill(0);
-        for (key, weight) in keys.iter().zip(weights) {
-            let coefficients: &[i8; TILE_LENGTH] = &key.as_chunks().0[tile_index];
-            for (sum, coefficient) in sums.iter_mut().zip(coefficients) {
-                *sum += i64::from(*coefficient) * i64::from(*weight);
-            }
-        }
+fn write_conjugate(prime: Prime, key: &[i16], residues: &mut [u32]) {
+    residues[0] = prime.value.wrapping_add_signed(key[0].into());
+    for (residue, coefficient) in residues[1..].iter_mut().zip(key.iter().rev()) {
+        *residue = prime.value.wrapping_add_signed(-i32::from(*coefficient));
     }
 }
 
-/// Rounds `sum(t / q)`, which is within 0.19 of an integer. Each `q` is within 0.3% of 2^30.
+/// Rounds `sum(t / q)`, which is within 0.37 of an integer. Each `q` is within 0.3% of 2^30.
 #[inline(always)]
 fn write_quotients(terms: &[u32], quotients: &mut [u32]) {
     quotients.fill(1 << (RESIDUE_BITS - 2));

@@ -11,7 +11,7 @@ use once_cell::race::OnceBox;
 
 use crate::buffer::Buffer;
 use crate::modular::{Factor, Modulus, scale_residues};
-use crate::prime::{MAX_DEGREE, PRIME_COUNT, Prime};
+use crate::prime::{MAX_DEGREE, PRIME_COUNT, PRIMES, Prime};
 use crate::simd::{MAX_LANES, Simd, dispatch};
 
 /// Transforms coefficients below 4q into evaluations below 4q.
@@ -32,7 +32,7 @@ pub(crate) struct Twiddles {
 }
 
 impl Twiddles {
-    /// `prime` is one of [`crate::prime::PRIMES`].
+    /// `prime` is one of [`PRIMES`].
     pub fn get(prime: Prime) -> &'static Self {
         static TABLES: [OnceBox<Twiddles>; PRIME_COUNT] = [const { OnceBox::new() }; PRIME_COUNT];
         TABLES[prime.index].get_or_init(|| Box::new(Self::compute(prime, MAX_DEGREE)))
@@ -40,25 +40,35 @@ impl Twiddles {
 
     /// The root of `prime` has the order `2 * degree`.
     pub fn compute(prime: Prime, degree: usize) -> Self {
-        let (mut values, mut quotients) = (Buffer::new(degree), Buffer::new(degree));
-        values[0] = 1;
-        let mut steps = Vec::from_iter(
+        let mut twiddles = Self::allocate(degree);
+        twiddles.overwrite(prime, degree);
+        twiddles
+    }
+
+    /// Returns room for the twiddles of transforms of `length` values. See [`Self::overwrite`].
+    pub fn allocate(length: usize) -> Self {
+        Self {
+            prime: PRIMES[0],
+            values: Buffer::new(length),
+            quotients: Buffer::new(length),
+        }
+    }
+
+    /// Replaces the twiddles by a prefix of those of [`Self::compute`].
+    pub fn overwrite(&mut self, prime: Prime, degree: usize) {
+        let (values, quotients) = (&mut *self.values, &mut *self.quotients);
+        (self.prime, values[0]) = (prime, 1);
+        let steps = Vec::from_iter(
             std::iter::successors(Some(prime.root), |step| Some(prime.multiply(*step, *step)))
                 .take(degree.ilog2() as usize),
         );
-        steps.reverse();
-        for (level, step) in steps.into_iter().enumerate() {
+        for (level, step) in (0..values.len().ilog2()).zip(steps.into_iter().rev()) {
             let length = 1 << level;
             values.copy_within(..length, length);
-            // Padding to a whole vector only scales zeros.
+            // The next levels overwrite the padding to a whole vector.
             scale_residues(prime, &mut values[length..][..length.max(MAX_LANES)], step);
         }
-        dispatch!(|simd| write_quotients(Modulus::new(simd, prime), &values, &mut quotients));
-        Self {
-            prime,
-            values,
-            quotients,
-        }
+        dispatch!(|simd| write_quotients(Modulus::new(simd, prime), values, quotients));
     }
 
     /// See [`transform_forward`].
@@ -80,7 +90,14 @@ impl Twiddles {
 
     /// See [`transform_inverse`].
     pub fn transform_inverse(&self, values: &mut [u32]) {
-        dispatch!(|simd| run_inverse(Modulus::new(simd, self.prime), self, values));
+        // Reversing the evaluations replaces each point by its inverse.
+        dispatch!(|_simd| values.reverse());
+        self.transform_transposed(values);
+    }
+
+    /// Like [`Self::transform_inverse`], but it gives the coefficients of the polynomial at `1 / X`.
+    pub fn transform_transposed(&self, values: &mut [u32]) {
+        dispatch!(|simd| run_transposed(Modulus::new(simd, self.prime), self, values));
     }
 }
 
@@ -118,14 +135,12 @@ fn run_forward<S: Simd>(
     network.run_short_layers(values);
 }
 
-/// Runs the transpose of the forward network, which shares its twiddles. Reversing the input first
-/// replaces each evaluation point by its inverse, and that turns the transpose into the inverse.
+/// Runs the transpose of the forward network, which shares its twiddles.
 #[inline(always)]
-fn run_inverse<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [u32]) {
+fn run_transposed<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [u32]) {
     let simd = modulus.simd;
     let network = Network::<S, TRANSPOSED> { modulus, twiddles };
     let long_layer_count = count_long_layers::<S>(values);
-    values.reverse();
     network.run_short_layers(values);
     for level in (long_layer_count % 2..long_layer_count).step_by(2).rev() {
         network.run_two_layers(values, 1 << level);
@@ -320,7 +335,6 @@ mod tests {
 
     use super::*;
     use crate::Backend;
-    use crate::prime::PRIMES;
 
     fn check_transform(prime: Prime, coefficients: &[u32]) {
         let degree = coefficients.len();

@@ -45,10 +45,7 @@ impl ReplicaSum {
     /// Adds one member, in constant time.
     pub fn add_seeds(&mut self, seeds: &CheckedSeeds) -> Result<(), SeedError> {
         self.check_holder(&seeds.header.id.round, seeds.replica_index)?;
-        for (seed_index, seed) in seeds.list_seeds() {
-            let factor = seed_index as i8 - self.replica_index as i8;
-            (self.sum).add_seed(&seeds.header.id, seed_index, seed, factor);
-        }
+        self.sum.add_weighted(&seeds.to_weighted());
         Ok(())
     }
 

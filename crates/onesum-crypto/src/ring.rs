@@ -86,15 +86,14 @@ impl Degree {
             [const { OnceBox::new() }; MAX_PRIME_COUNT];
         match self {
             Self::N4096 | Self::N8192 | Self::N16384 => Twiddles::get(prime),
-            Self::N32768 => {
-                TABLES[prime.index].get_or_init(|| Box::new(self.compute_twiddles(prime)))
-            }
+            Self::N32768 => TABLES[prime.index]
+                .get_or_init(|| Box::new(Twiddles::compute(prime, self as usize))),
         }
     }
 
     /// Like [`Self::get_twiddles`], but it caches nothing.
-    pub(crate) fn compute_twiddles(self, prime: Prime) -> Twiddles {
-        Twiddles::compute(prime, (self as usize).max(Self::N16384 as usize))
+    pub(crate) fn write_twiddles(self, prime: Prime, twiddles: &mut Twiddles) {
+        twiddles.overwrite(prime, (self as usize).max(Self::N16384 as usize));
     }
 
     /// Writes the evaluations of `key`, scaled to cancel the factors that [`Self::multiply_polynomials`] adds.

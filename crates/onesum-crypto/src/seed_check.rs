@@ -1,10 +1,11 @@
 //! A signer's check that its seeds give the proof's fingerprints, link shares and syndrome shares.
 //!
-//! Any two signers cover every seed. It runs in constant time, except through its verdicts.
+//! Any two signers cover the sum of all seeds. It runs in constant time, except through its verdicts.
 
 use subtle::ConstantTimeEq;
 
 use crate::buffer::{Buffer, collect_buffer};
+use crate::carry::{CODEWORD_COUNT, MODULUS, decode_symbols, reduce_wide};
 use crate::challenges::Matrices;
 use crate::column_weights::{ColumnStream, Columns, Gammas};
 use crate::constant_time::declassify_choice;
@@ -12,17 +13,20 @@ use crate::envelope::Seed;
 use crate::errors::{RandomnessError, Rejection};
 use crate::header::Header;
 use crate::keystream::draw_randomness;
-use crate::link::{LinkResidues, add_packed_integers, compute_syndrome_shares};
+use crate::link::{
+    LinkResidues, MaskedInteger, add_packed_integers, get_syndrome_integers, reduce_integer,
+};
 use crate::link_check::{LinkChecker, LinkSum, MAX_UPLOAD_COUNT};
+use crate::proof::SyndromeShare;
 use crate::round::{RoundParameters, UploadId};
 use crate::seeds::CheckedSeeds;
-use crate::shares::{Share, sample_key};
+use crate::shares::{Share, WeightedSeeds};
 use crate::verifier::ExpandedProof;
 
 /// One replica's private weights for link shares. They serve a whole round. With several blocks they
 /// take `8 * P * N` bytes: 4.7 MB for 2,000,000 int32 values.
 ///
-/// A false link share passes with a probability below 2^-56.
+/// A false weighted sum of link shares passes with a probability below 2^-56.
 pub struct SeedChecker(LinkChecker);
 
 impl SeedChecker {
@@ -64,7 +68,7 @@ impl SeedChecker {
 }
 
 /// Checks the seeds of several uploads, and their link shares all at once. For 2,000,000 int32 values
-/// it takes 2 MB, and 11 kB for each upload.
+/// it takes 2 MB, and 7 kB for each upload.
 pub struct SeedBatch<'a> {
     checker: &'a LinkChecker,
     sum: LinkSum,
@@ -83,14 +87,15 @@ struct PendingUpload {
     header: Vec<u8>,
     header_digest: [u8; 32],
     gammas: Box<Gammas>,
-    seed_indexes: Vec<usize>,
+    replica_index: usize,
+    /// By index.
     seeds: Buffer<Seed>,
-    /// `t_j + pack(u_j)`, by seed, prime and block.
+    /// [`WeightedClaims::links`].
     claims: Buffer<LinkResidues>,
 }
 
 impl PendingUpload {
-    /// Derives the columns and the keys again, and adds the upload to `sum`.
+    /// Derives the columns and the key again, and adds the upload to `sum`.
     fn add_to_sum(&self, checker: &LinkChecker, sum: &mut LinkSum) {
         let ([member_digest, digest], round) = (self.digests, checker.round);
         let id = UploadId {
@@ -101,78 +106,132 @@ impl PendingUpload {
         let header = Header::from_bytes(&id, &self.header, &self.header_digest)
             .expect("the header was encoded with this id");
         let stream = ColumnStream::new(&Matrices::derive(&header), &self.gammas);
-        let seeds = self.seed_indexes.iter().zip(self.seeds.iter());
-        let keys = Vec::from_iter(seeds.map(|(index, seed)| sample_key(&id, *index, seed)));
+        let seeds = WeightedSeeds {
+            id: &id,
+            replica_index: self.replica_index,
+            seeds: &self.seeds,
+        };
         checker.add_upload(
             sum,
             &Columns::from_stream(&round.layout, stream),
-            &keys,
+            &seeds.sample_key(),
             &self.claims,
         );
     }
 }
 
+/// What a proof claims about a replica's [`WeightedSeeds`].
+pub(crate) struct WeightedClaims {
+    /// The weighted sum of `t_j + pack(u_j)`, by prime and block.
+    pub links: Buffer<LinkResidues>,
+    /// The weighted sum of `s_j + u_j`, by run.
+    syndromes: Buffer<[u32; CODEWORD_COUNT]>,
+}
+
+impl WeightedClaims {
+    /// Fails unless each seed gives its fingerprint. It expands one seed at a time, which bounds its memory.
+    pub fn derive(expanded: &ExpandedProof, seeds: &WeightedSeeds) -> Result<Self, Rejection> {
+        let (proof, layout) = (&expanded.proof, &expanded.proof.id.round.layout);
+        let (link_length, run_count) = (layout.tiles_per_stripe(), layout.coded_run_count());
+        let combine_tile = |tile_index: usize| {
+            let modulus = i64::from(layout.get_tile_prime(tile_index).value);
+            std::array::from_fn(|gamma_index| {
+                let terms = seeds.list_weights().map(|(seed_index, weight)| {
+                    let residues = &proof.link_shares[seed_index * link_length + tile_index];
+                    i64::from(weight) * i64::from(residues[gamma_index])
+                });
+                terms.sum::<i64>().rem_euclid(modulus) as u32
+            })
+        };
+        let mut claims = Self {
+            links: collect_buffer((0..link_length).map(combine_tile)),
+            syndromes: Buffer::new(run_count),
+        };
+        for (seed_index, weight) in seeds.list_weights() {
+            let share = Share::without_key(&proof.id, seed_index, &seeds.seeds[seed_index]);
+            let fingerprint = share.compute_fingerprint(&expanded.weights);
+            if !declassify_choice(fingerprint.ct_eq(&proof.fingerprints[seed_index])) {
+                return Err(Rejection::Fingerprint(seed_index));
+            }
+            add_packed_integers(layout, &share.masks, 0, weight.into(), &mut claims.links);
+            let encodings = &proof.syndrome_shares[seed_index * run_count..];
+            let masks = get_syndrome_integers(layout, &share.masks);
+            claims.add_syndrome_shares(encodings, masks, weight)?;
+        }
+        Ok(claims)
+    }
+
+    fn add_syndrome_shares(
+        &mut self,
+        encodings: &[SyndromeShare],
+        masks: &[[MaskedInteger; CODEWORD_COUNT]],
+        weight: i8,
+    ) -> Result<(), Rejection> {
+        let factor = u64::from(MODULUS.wrapping_add_signed(weight.into()));
+        for ((sums, bytes), masks) in self.syndromes.iter_mut().zip(encodings).zip(masks) {
+            let mut symbols = [0; CODEWORD_COUNT];
+            (decode_symbols(bytes, &mut symbols).then_some(())).ok_or(Rejection::SyndromeShares)?;
+            for ((sum, symbol), mask) in sums.iter_mut().zip(symbols).zip(masks) {
+                let term = factor * u64::from(symbol + reduce_integer(*mask));
+                *sum = reduce_wide(u64::from(*sum) + term);
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares the syndromes with `Gamma` times the weighted sum of the `pad_j`.
+    fn check_syndromes(&self, matrices: &Matrices, seeds: &WeightedSeeds) -> Result<(), Rejection> {
+        let (combinations, mut differences) = (matrices.sample_combinations(), 0);
+        seeds.sample_pads(|run_index, words| {
+            let symbols = combinations.combine_symbols(words);
+            for (symbol, claim) in symbols.into_iter().zip(self.syndromes[run_index]) {
+                differences |= symbol ^ claim;
+            }
+        });
+        (declassify_choice(differences.ct_eq(&0)).then_some(())).ok_or(Rejection::SyndromeShares)
+    }
+}
+
 impl SeedBatch<'_> {
-    /// Checks `seeds` against the fingerprints and the syndrome shares of `proof`. If they pass, the
+    /// Checks `seeds` against the fingerprints and the syndrome shares of `expanded`. If they pass, the
     /// upload joins the batch, and **is valid only if [`Self::finalize`] does not list it.**
     ///
     /// It returns [`Rejection::Damaged`] if the two belong to different uploads, or to another round.
     pub fn add_upload(
         &mut self,
-        proof: &ExpandedProof,
+        expanded: &ExpandedProof,
         seeds: &CheckedSeeds,
     ) -> Result<(), Rejection> {
         let ExpandedProof {
             proof,
             challenges,
-            weights,
             columns,
-        } = proof;
-        let (round, layout) = (&self.checker.round, &self.checker.round.layout);
-        if proof.id.round != *round || seeds.header != proof.to_header() {
+            ..
+        } = expanded;
+        if proof.id.round != self.checker.round || seeds.header != proof.to_header() {
             return Err(Rejection::Damaged);
         }
-        let (combinations, link_length) = (
-            challenges.matrices.sample_combinations(),
-            layout.tiles_per_stripe(),
-        );
-        let mut claims = Buffer::<LinkResidues>::new((round.seed_count - 1) * link_length);
-        let mut keys = Vec::new();
-        for ((seed_index, seed), claims) in seeds.list_seeds().zip(claims.chunks_mut(link_length)) {
-            let share = Share::new(&proof.id, seed_index, seed);
-            let fingerprint = share.compute_fingerprint(weights);
-            if !declassify_choice(fingerprint.ct_eq(&proof.fingerprints[seed_index])) {
-                return Err(Rejection::Fingerprint(seed_index));
-            }
-            let syndrome_shares = compute_syndrome_shares(layout, &combinations, &share);
-            let claimed_shares =
-                proof.syndrome_shares[seed_index * syndrome_shares.len()..].as_flattened();
-            let differences = syndrome_shares
-                .as_flattened()
-                .iter()
-                .zip(claimed_shares)
-                .fold(0, |bits, (left, right)| bits | (left ^ right));
-            if !declassify_choice(differences.ct_eq(&0)) {
-                return Err(Rejection::SyndromeShares(seed_index));
-            }
-            claims.copy_from_slice(&proof.link_shares[seed_index * link_length..][..link_length]);
-            add_packed_integers(layout, &share.masks, 0, 1, claims);
-            keys.push(share.key);
-        }
+        let weighted = seeds.to_weighted();
+        let claims = WeightedClaims::derive(expanded, &weighted)?;
+        claims.check_syndromes(&challenges.matrices, &weighted)?;
         if self.pending.len() == MAX_UPLOAD_COUNT {
             self.check_pending();
         }
-        (self.checker).add_upload(&mut self.sum, columns, &keys, &claims);
-        let (seed_indexes, held_seeds): (_, Vec<_>) = seeds.list_seeds().unzip();
+        (self.checker).add_upload(
+            &mut self.sum,
+            columns,
+            &weighted.sample_key(),
+            &claims.links,
+        );
         self.pending.push(PendingUpload {
             index: self.accepted_count,
             digests: [proof.id.member_digest, proof.id.digest],
             header: seeds.header.to_bytes(),
             header_digest: seeds.header.compute_digest(),
             gammas: Box::new(challenges.gammas),
-            seed_indexes,
-            seeds: collect_buffer(held_seeds.into_iter().copied()),
-            claims,
+            replica_index: seeds.replica_index,
+            seeds: seeds.seeds.clone(),
+            claims: claims.links,
         });
         self.accepted_count += 1;
         Ok(())

@@ -12,13 +12,14 @@ use crate::errors::SeedError;
 use crate::header::Header;
 use crate::keystream::derive_digest;
 use crate::round::UploadId;
+use crate::shares::WeightedSeeds;
 
 /// The `seed_count - 1` seeds that one replica may hold. They are erased on drop.
 pub struct CheckedSeeds {
     pub(crate) header: Header,
     pub(crate) replica_index: usize,
     /// By index. The one at `replica_index` is zero.
-    seeds: Buffer<Seed>,
+    pub(crate) seeds: Buffer<Seed>,
 }
 
 /// A replica's [`CheckedSeeds`], encrypted under its round key. They open much faster than an envelope.
@@ -107,9 +108,18 @@ impl CheckedSeeds {
     }
 
     /// Lists each seed after its index.
+    #[cfg(test)]
     pub(crate) fn list_seeds(&self) -> impl Iterator<Item = (usize, &Seed)> {
         let indexes = self.header.id.round.list_seed_indexes([self.replica_index]);
         indexes.map(|index| (index, &self.seeds[index]))
+    }
+
+    pub(crate) fn to_weighted(&self) -> WeightedSeeds<'_> {
+        WeightedSeeds {
+            id: &self.header.id,
+            replica_index: self.replica_index,
+            seeds: &self.seeds,
+        }
     }
 
     fn open_all(

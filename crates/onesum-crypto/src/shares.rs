@@ -3,7 +3,7 @@
 use zeroize::Zeroizing;
 
 use crate::buffer::Buffer;
-use crate::carry::{MODULUS, SymbolStream, add_symbols, reduce_wide, reduce_word};
+use crate::carry::{MODULUS, SymbolStream, add_symbols, reduce_wide};
 use crate::challenges::FingerprintWeights;
 use crate::envelope::Seed;
 use crate::group::scalars::{
@@ -14,8 +14,14 @@ use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::link::{MASK_BITS, MaskedInteger, count_masked_integers};
 use crate::round::UploadId;
-use crate::sampling::sample_binomial;
+use crate::sampling::{sample_binomial, sum_binomials};
 use crate::simd::dispatch;
+
+/// Words of a pad that stay in the first-level cache, and are whole batches of `aes`.
+const PART_LENGTH: usize = 3840;
+
+/// The most seeds that a replica holds of one upload.
+const MAX_HELD_SEED_COUNT: usize = 5;
 
 /// Opens a stream of the seed at `seed_index`. The device's private seed has the index `seed_count`.
 ///
@@ -27,12 +33,9 @@ pub(crate) fn expand_seed(label: &str, id: &UploadId, seed_index: usize, seed: &
     Keystream::new(label, &*input, 0)
 }
 
-/// Returns `k_j`.
-pub(crate) fn sample_key(id: &UploadId, seed_index: usize, seed: &Seed) -> Buffer<i8> {
-    sample_binomial(
-        expand_seed("onesum v3 mask key", id, seed_index, seed),
-        id.round.layout.degree.coefficient_count(),
-    )
+/// Opens the stream of `k_j`.
+fn open_key_stream(id: &UploadId, seed_index: usize, seed: &Seed) -> Keystream {
+    expand_seed("onesum v3 mask key", id, seed_index, seed)
 }
 
 /// Returns `beta_j`.
@@ -45,6 +48,82 @@ fn sample_blindings(id: &UploadId, seed_index: usize, seed: &Seed) -> Row {
 fn open_pads(id: &UploadId, seed_index: usize, seed: &Seed) -> SymbolStream {
     let open_stream = || expand_seed("onesum v3 syndrome pad", id, seed_index, seed);
     SymbolStream::new(open_stream, id.round.layout.symbol_count())
+}
+
+/// One replica's seeds of one upload. At replica `r`, seed `j` has the weight `j - r`, so the missing seed has
+/// none, and two replicas' weighted sums differ by a multiple of the sum over all seeds.
+pub(crate) struct WeightedSeeds<'a> {
+    pub id: &'a UploadId,
+    pub replica_index: usize,
+    /// By index. The one at `replica_index` is ignored.
+    pub seeds: &'a [Seed],
+}
+
+impl WeightedSeeds<'_> {
+    /// Lists each seed's index and weight, in ascending order.
+    pub fn list_weights(&self) -> impl Iterator<Item = (usize, i8)> {
+        let indexes = self.id.round.list_seed_indexes([self.replica_index]);
+        indexes.map(|index| (index, index as i8 - self.replica_index as i8))
+    }
+
+    /// Returns the weighted sum of the `k_j`.
+    pub fn sample_key(&self) -> Buffer<i16> {
+        let terms = self.open_streams(open_key_stream);
+        let (streams, weights): (Vec<_>, Vec<_>) = (terms.iter().flatten())
+            .map(|(stream, weight)| (stream, *weight))
+            .unzip();
+        sum_binomials(
+            &streams,
+            &weights,
+            self.id.round.layout.degree.coefficient_count(),
+        )
+    }
+
+    /// Calls `consume` with the index of each coded run, and words whose residues are the weighted sum of its `pad_j`.
+    pub fn sample_pads(&self, mut consume: impl FnMut(usize, &[u32])) {
+        /// A multiple of the modulus that exceeds the magnitude of any weighted sum of symbols.
+        const OFFSET: u32 = 16 * MODULUS;
+
+        let layout = &self.id.round.layout;
+        let (run_length, symbol_count) = (layout.syndrome_length, layout.symbol_count());
+        if symbol_count == 0 {
+            return;
+        }
+        let mut streams = self.open_streams(open_pads);
+        let mut words = Buffer::new(symbol_count.min(PART_LENGTH));
+        // The start of a run that the last part did not complete, and then the next part.
+        let mut sums = Buffer::<u32>::new(symbol_count.min(run_length + PART_LENGTH));
+        for start in (0..symbol_count).step_by(PART_LENGTH) {
+            let words = &mut words[..PART_LENGTH.min(symbol_count - start)];
+            let sums = &mut sums[..start % run_length + words.len()];
+            let part = &mut sums[start % run_length..];
+            dispatch!(|_simd| part.fill(OFFSET));
+            for (stream, weight) in streams.iter_mut().flatten() {
+                stream.fill_words(words);
+                let weight = i32::from(*weight).cast_unsigned();
+                dispatch!(
+                    |_simd| for (sum, word) in part.iter_mut().zip(words.iter()) {
+                        let symbol = (word & 0xffff).wrapping_sub(word >> 16);
+                        *sum = sum.wrapping_add(symbol.wrapping_mul(weight));
+                    }
+                );
+            }
+            for (run, run_index) in sums.chunks_exact(run_length).zip(start / run_length..) {
+                consume(run_index, run);
+            }
+            sums.copy_within(sums.len() - sums.len() % run_length.., 0);
+        }
+    }
+
+    /// Returns each seed's stream and weight. In the heap, their padding would keep secret bytes of the stack.
+    fn open_streams<T>(
+        &self,
+        open_stream: impl Fn(&UploadId, usize, &Seed) -> T,
+    ) -> [Option<(T, i8)>; MAX_HELD_SEED_COUNT] {
+        let mut terms = (self.list_weights())
+            .map(|(index, weight)| (open_stream(self.id, index, &self.seeds[index]), weight));
+        std::array::from_fn(|_| terms.next())
+    }
 }
 
 /// The keys, row blindings and syndrome pads of some seeds, added up.
@@ -67,47 +146,36 @@ impl ShareSum {
     }
 
     pub fn add_share(&mut self, share: &Share) {
-        self.add_multiple(&share.key, &share.blindings, share.open_pads(), 1);
-    }
-
-    /// Adds `factor` times the key, blindings and pads of `seed`. It does not expand the seed's masks.
-    pub fn add_seed(&mut self, id: &UploadId, seed_index: usize, seed: &Seed, factor: i8) {
-        self.add_multiple(
-            &sample_key(id, seed_index, seed),
-            &sample_blindings(id, seed_index, seed),
-            open_pads(id, seed_index, seed),
-            factor,
-        );
-    }
-
-    fn add_multiple(
-        &mut self,
-        key: &[i8],
-        blindings: &[Words],
-        mut pads: SymbolStream,
-        factor: i8,
-    ) {
-        /// Words that stay in the first-level cache.
-        const PART_LENGTH: usize = 3840;
-        /// A multiple of the modulus that exceeds the magnitude of any `factor` times a symbol.
-        const OFFSET: i32 = 129 * MODULUS as i32;
-        dispatch!(|_simd| for (sum, addend) in self.key.iter_mut().zip(key) {
-            let product = i16::from(*addend).wrapping_mul(factor.into());
-            *sum = sum.wrapping_add(product.into());
-        });
-        let scalar_factor = to_scalar(convert_integer(factor.into()));
-        add_multiple(&mut self.blindings, blindings, scalar_factor);
+        self.add_key(&share.key);
+        add_blindings(&mut self.blindings, &share.blindings);
         let mut words = Buffer::new(self.pads.len().min(PART_LENGTH));
+        let mut pads = share.open_pads();
         for sums in self.pads.chunks_mut(PART_LENGTH) {
             pads.fill_words(&mut words[..sums.len()]);
-            dispatch!(
-                |_simd| for (sum, word) in sums.iter_mut().zip(words.iter()) {
-                    let symbol = ((word & 0xffff) as i32).wrapping_sub((word >> 16) as i32);
-                    let product = symbol.wrapping_mul(factor.into()).wrapping_add(OFFSET);
-                    *sum = reduce_word(sum.wrapping_add(product.cast_unsigned()));
-                }
+            add_symbols(sums, &words);
+        }
+    }
+
+    /// Adds the weighted sums of the keys, blindings and pads of `seeds`.
+    pub fn add_weighted(&mut self, seeds: &WeightedSeeds) {
+        self.add_key(&seeds.sample_key());
+        for (index, weight) in seeds.list_weights() {
+            let blindings = sample_blindings(seeds.id, index, &seeds.seeds[index]);
+            add_multiple(
+                &mut self.blindings,
+                &blindings,
+                to_scalar(convert_integer(weight.into())),
             );
         }
+        seeds.sample_pads(|run_index, words| {
+            add_symbols(&mut self.pads[run_index * words.len()..], words);
+        });
+    }
+
+    fn add_key<T: Copy + Into<i32>>(&mut self, key: &[T]) {
+        dispatch!(|_simd| for (sum, addend) in self.key.iter_mut().zip(key) {
+            *sum = sum.wrapping_add((*addend).into());
+        });
     }
 
     /// Returns `(self - other) / divisor`, or `None` if `divisor` does not divide the keys' difference.
@@ -133,15 +201,15 @@ impl ShareSum {
     }
 
     pub fn add_sum(&mut self, other: &Self) {
-        dispatch!(
-            |_simd| for (sum, addend) in self.key.iter_mut().zip(other.key.iter()) {
-                *sum = sum.wrapping_add(*addend);
-            }
-        );
-        for (sum, addend) in self.blindings.iter_mut().zip(other.blindings.iter()) {
-            *sum = add_words(*sum, *addend);
-        }
+        self.add_key(&other.key);
+        add_blindings(&mut self.blindings, &other.blindings);
         add_symbols(&mut self.pads, &other.pads);
+    }
+}
+
+fn add_blindings(sums: &mut [Words], addends: &[Words]) {
+    for (sum, addend) in sums.iter_mut().zip(addends) {
+        *sum = add_words(*sum, *addend);
     }
 }
 
@@ -160,6 +228,15 @@ pub(crate) struct Share<'a> {
 
 impl<'a> Share<'a> {
     pub fn new(id: &'a UploadId, seed_index: usize, seed: &'a Seed) -> Self {
+        let length = id.round.layout.degree.coefficient_count();
+        Self {
+            key: sample_binomial(open_key_stream(id, seed_index, seed), length),
+            ..Self::without_key(id, seed_index, seed)
+        }
+    }
+
+    /// Leaves the key empty. A replica needs only [`WeightedSeeds::sample_key`].
+    pub fn without_key(id: &'a UploadId, seed_index: usize, seed: &'a Seed) -> Self {
         let layout = &id.round.layout;
         let mut keystream = expand_seed("onesum v3 share masks", id, seed_index, seed);
         let mut masks = Buffer::<MaskedInteger>::new(count_masked_integers(layout));
@@ -168,7 +245,7 @@ impl<'a> Share<'a> {
             *high >>= 192 - MASK_BITS;
         }
         Self {
-            key: sample_key(id, seed_index, seed),
+            key: Buffer::new(0),
             blindings: sample_blindings(id, seed_index, seed),
             id,
             seed_index,

@@ -273,7 +273,7 @@ impl From<Rejection> for UploadError {
             Rejection::Damaged => return Self::Damaged,
             Rejection::Encoding => RefusalReason::Encoding,
             Rejection::Link | Rejection::Syndromes => RefusalReason::Link,
-            Rejection::Fingerprint(_) | Rejection::LinkShares | Rejection::SyndromeShares(_) => {
+            Rejection::Fingerprint(_) | Rejection::LinkShares | Rejection::SyndromeShares => {
                 RefusalReason::Seeds
             }
         })

@@ -42,6 +42,18 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
+    fn count_byte_bits(self, value: uint32x4_t, weight: i8) -> uint32x4_t {
+        // SAFETY: `self` proves that the processor has NEON.
+        unsafe {
+            let bits = veorq_u8(
+                vreinterpretq_u8_u32(value),
+                vdupq_n_u8((weight >> 7).cast_unsigned()),
+            );
+            vreinterpretq_u32_u8(vmulq_u8(vcntq_u8(bits), vdupq_n_u8(weight.unsigned_abs())))
+        }
+    }
+
+    #[inline(always)]
     fn and(self, left: uint32x4_t, right: uint32x4_t) -> uint32x4_t {
         // SAFETY: `self` proves that the processor has NEON.
         unsafe { vandq_u32(left, right) }

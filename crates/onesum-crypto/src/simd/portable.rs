@@ -26,6 +26,15 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn count_byte_bits(self, value: u32, weight: i8) -> u32 {
+        let bits = value ^ i32::from(weight >> 7).cast_unsigned();
+        let pairs = bits.wrapping_sub(bits >> 1 & 0x5555_5555);
+        let nibbles = (pairs & 0x3333_3333).wrapping_add(pairs >> 2 & 0x3333_3333);
+        (nibbles.wrapping_add(nibbles >> 4) & 0x0f0f_0f0f)
+            .wrapping_mul(weight.unsigned_abs().into())
+    }
+
+    #[inline(always)]
     fn and(self, left: u32, right: u32) -> u32 {
         left & right
     }

@@ -222,7 +222,7 @@ fn a_pad_that_differs_from_the_seeds_fails_the_syndromes_or_a_syndrome_share() {
     let run_index = fixture.layout.run_count() - 1;
     for (adjusts_share, expected) in [
         (false, expect_body_rejection(Rejection::Syndromes)),
-        (true, expect_seed_rejection(Rejection::SyndromeShares(0))),
+        (true, expect_seed_rejection(Rejection::SyndromeShares)),
     ] {
         let verdicts = fixture.check_prover(&fixture.values, |step| match step {
             Step::Body(body) => add_syndrome_errors(&fixture.layout, body, run_index, &[1]),
