@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::catalogue::{RecordSender, Schemas};
 use crate::config::Settings;
 use crate::error::{AggregatorError, Result};
-use crate::ingest::{SpillFile, Staging};
+use crate::ingest::{LoadMeter, NodeAdmission, SpillFile, Staging};
 use crate::jitter::Jitter;
 use crate::memory::MemoryBudget;
 use crate::metrics::{Metrics, create_task_registry, register_process_metrics};
@@ -36,6 +36,8 @@ pub(crate) struct NodeContext {
     /// The plan for the first task alone.
     pub memory_budget: MemoryBudget,
     pub staging_budget: Arc<StagingBudget>,
+    pub admission: Arc<NodeAdmission>,
+    pub load_meter: Arc<LoadMeter>,
     ledger: Arc<dyn Ledger>,
     feed: Arc<LedgerFeed>,
     pub ledger_endpoints: Vec<String>,
@@ -106,6 +108,8 @@ impl NodeContext {
                 memory_budget.staging_bytes,
                 memory_budget.unused_bytes,
             ),
+            admission: NodeAdmission::new(),
+            load_meter: Arc::default(),
             feed: LedgerFeed::new(ledger.clone()),
             spill_file: SpillFile::create_shared(&settings.staging)?,
             revocations: Revocations::new(ledger.clone()).into(),
@@ -127,6 +131,19 @@ impl NodeContext {
             jitter,
             wall_clock,
         })
+    }
+
+    /// Never returns.
+    pub async fn run_congestion_probe(self: Arc<Self>) -> Result<()> {
+        /// Names no record and no blob, so the replies are small.
+        const UNUSED_NAME: &str = "probe";
+        let ask_ledger = || self.ledger.get(UNUSED_NAME);
+        let ask_stores = || self.blobs.list(UNUSED_NAME);
+        let measure_load = || self.load_meter.measure_load();
+        (self
+            .admission
+            .run_probe(ask_ledger, ask_stores, measure_load))
+        .await
     }
 
     /// Returns the context of the deployment's first task, with only the trust file's spec.
@@ -176,6 +193,8 @@ impl NodeContext {
             memory_budget.compute_min_reservation(),
             trust.task.select_larger_version(),
         )?;
+        let staging = Arc::new(staging);
+        self.load_meter.add_staging(&staging);
         if is_read_only {
             (staging.get_quota()).reserve_cache(memory_budget.compute_cache_bytes());
         }
@@ -202,7 +221,7 @@ impl NodeContext {
         Ok(TaskContext {
             url_key: trust.derive_url_key()?,
             has_models: trust.has_models.ok_or(AggregatorError::HasModelsMissing)?,
-            staging: staging.into(),
+            staging,
             feed: self.feed.add_task(key_prefix),
             failures: FailureLog::new(metrics.step_failures.clone()),
             is_read_only,

@@ -112,6 +112,7 @@ impl TaskRegistry {
         }));
         registry.send_job(registry.clone().supervise_task(first));
         registry.send_job(registry.clone().follow_catalogue());
+        registry.send_job(registry.0.node.clone().run_congestion_probe());
         Ok((registry, receiver))
     }
 
@@ -448,7 +449,7 @@ async fn route_request(State(registry): State<TaskRegistry>, request: Request) -
                 .lock()
                 .runtime
                 .build_error_replies()
-                .finish_reply(error.into_response());
+                .finish_reply(request.method(), error.into_response());
         }
     };
     let response = running.router.clone().oneshot(request);

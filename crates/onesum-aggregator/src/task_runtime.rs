@@ -27,7 +27,7 @@ use crate::confirmation::StateConfirmer;
 use crate::error::Result;
 use crate::finalize::{CheckpointAdder, CheckpointLoss, Finalizer, OutcomeBuilder, RangeWorker};
 use crate::http::{ErrorReplies, Handlers, build_router};
-use crate::ingest::{Admission, Load, Submissions, Validation, compute_max_upload_size};
+use crate::ingest::{Admission, Submissions, Validation, compute_max_upload_size};
 use crate::lease::{Lease, MIN_STALL_TIMEOUT};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
@@ -100,10 +100,9 @@ impl TaskRuntime {
             )
             .into(),
             replica_probe: Arc::default(),
-            admission: Admission::new(compute_max_upload_size(
+            admission: (node.admission).add_task(compute_max_upload_size(
                 task.trust.task.select_larger_version(),
-            ))
-            .into(),
+            )),
             validation: Arc::default(),
             losses: Arc::default(),
             commit_queue: Arc::default(),
@@ -220,6 +219,7 @@ impl TaskRuntime {
             revocations: self.node.revocations.clone(),
             admission: self.admission.clone(),
             staging: self.task.staging.clone(),
+            load_meter: self.node.load_meter.clone(),
             validation: self.validation.clone(),
             pending_verdicts: Arc::default(),
             losses: self.losses.clone(),
@@ -360,7 +360,6 @@ impl TaskRuntime {
             ),
             self.task.staging.run_sweeper(&self.view),
             self.task.staging.run_prefaulter(&self.view),
-            self.run_congestion_probe(),
             self.member_history.run_sampler(&self.view),
         )
         .map(drop)
@@ -394,24 +393,6 @@ impl TaskRuntime {
             .follow_changes(&self.view, &self.task.failures);
         let catalogue = self.build_catalogue_follower();
         tokio::try_join!(revocations.err_into(), catalogue.follow_log()).map(drop)
-    }
-
-    async fn run_congestion_probe(&self) -> Result<()> {
-        /// Names no record and no blob, so the replies are small.
-        const UNUSED_NAME: &str = "probe";
-        let ask_ledger = || self.task.ledger.get(UNUSED_NAME);
-        let ask_stores = || self.task.blobs.list(UNUSED_NAME);
-        let measure_load = || {
-            let usage = self.task.staging.measure_usage();
-            Load {
-                upload_count: usage.slot_count,
-                received_bytes: usage.received_bytes,
-            }
-        };
-        (self
-            .admission
-            .run_probe(ask_ledger, ask_stores, measure_load))
-        .await
     }
 
     /// Does what must precede the first upload, and then runs the parts that depend on it.

@@ -2,12 +2,14 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::{BoxError, Router};
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response};
@@ -17,20 +19,23 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::{Activity, ConnectionHandle};
 use crate::body_reader::BodySource;
-use crate::burst_socket::ExpectedBytes;
+use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::eviction::ConnectionClass::{LongResponse, Requesting};
 use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
+use crate::handshake_queue::HandshakeQueue;
 use crate::low_priority::LowPriorityQueue;
 use crate::peer_stream::PeerStream;
 use crate::self_wake::absorb_self_wakes;
 use crate::shared_stream::SharedStream;
+use crate::small_body::SmallBody;
 use crate::tls::TlsAcceptor;
 
 /// The memory to allow for one connection: 64 KiB of TLS records that its peer has not yet taken,
@@ -39,6 +44,7 @@ pub const CONNECTION_MEMORY_BYTES: u64 = 112 << 10;
 
 /// Bounds the wait for a request's headers, including the idle time since the last response.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Counts from the accept, and so includes the wait in the [`HandshakeQueue`].
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Bounds hyper's read buffer, which never shrinks.
@@ -55,19 +61,38 @@ const MAX_LINGER_BYTES: u64 = 256 << 20;
 pub(crate) struct ConnectionHandler {
     pub(crate) router: Router,
     pub(crate) acceptor: Option<TlsAcceptor>,
+    pub(crate) handshake_queue: HandshakeQueue,
     pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
 }
 
 impl ConnectionHandler {
     /// Serves `socket` until the peer closes it, it times out, it is evicted or the server drains.
-    pub(crate) async fn serve_socket(
+    pub(crate) async fn serve_tcp_stream(&self, socket: TcpStream, evictor: Evictor) {
+        let activity = Activity::new(evictor, ExpectedBytes::default());
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        if self.acceptor.is_some() {
+            let waiting = async {
+                socket.peek(&mut [0]).await?;
+                activity.record_first_read();
+                self.handshake_queue.wait_for_turn(&socket).await
+            };
+            let waiting = (activity.evictor.evicted).run_until_cancelled(waiting);
+            let result = self.run_handshake_step(deadline, waiting.map(Option::transpose));
+            if !matches!(result.await, Ok(Some(()))) {
+                return tracing::debug!("closed a connection before its TLS handshake");
+            }
+        }
+        let socket = BurstSocket::new(socket, activity.expected_bytes.clone());
+        self.serve_socket(socket, activity, deadline).await;
+    }
+
+    async fn serve_socket(
         &self,
         socket: impl Socket,
-        evictor: Evictor,
-        expected_bytes: ExpectedBytes,
+        activity: Arc<Activity>,
+        handshake_deadline: Instant,
     ) {
-        let activity = Activity::new(evictor.clone(), expected_bytes.clone());
         let serving = async {
             let mut silent_activity = Some(Arc::clone(&activity));
             let observed_socket = InspectReader::new(socket, move |_| {
@@ -76,7 +101,7 @@ impl ConnectionHandler {
                 }
             });
             let mut stream = PeerStream::<Box<dyn Socket>>::new(Box::new(observed_socket));
-            let mut result = self.accept_tls(&mut stream).await;
+            let mut result = self.accept_tls(&mut stream, handshake_deadline).await;
             let chain = stream.list_peer_certificates();
             let stream = SharedStream::new(stream);
             if result.is_ok() {
@@ -98,21 +123,36 @@ impl ConnectionHandler {
             }
             activity.record_idle();
             // Nothing waits for discarded bytes, so they are read in whole bursts.
-            expected_bytes.set(MAX_LINGER_BYTES);
+            activity.expected_bytes.set(MAX_LINGER_BYTES);
             self.close_with_linger(stream).await;
         };
         tokio::select! {
             () = serving => {}
-            () = evictor.evicted.cancelled() => tracing::debug!("connection evicted"),
+            () = activity.evictor.evicted.cancelled() => tracing::debug!("connection evicted"),
         }
     }
 
-    async fn accept_tls(&self, stream: &mut PeerStream<impl Socket>) -> Result<(), BoxError> {
+    async fn accept_tls(
+        &self,
+        stream: &mut PeerStream<impl Socket>,
+        deadline: Instant,
+    ) -> Result<(), BoxError> {
         let Some(acceptor) = &self.acceptor else {
             return Ok(());
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, stream.accept_tls(acceptor));
-        let result = self.shutdown.run_until_cancelled(handshake).await;
+        self.run_handshake_step(deadline, stream.accept_tls(acceptor))
+            .await
+    }
+
+    async fn run_handshake_step<T>(
+        &self,
+        deadline: Instant,
+        step: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, BoxError> {
+        let result = self
+            .shutdown
+            .run_until_cancelled(timeout_at(deadline, step))
+            .await;
         Ok(result.ok_or("the server shut down during the TLS handshake")???)
     }
 
@@ -165,10 +205,14 @@ impl ConnectionHandler {
             activity: Arc::clone(activity),
         });
         let is_consumed = request.body().get_consumed_flag();
+        let (request, small_body) = SmallBody::share_body(request);
         let responding = TowerToHyperService::new(self.router.clone()).call(request);
         let (activity, queue) = (Arc::clone(activity), self.low_priority_queue.clone());
         async move {
             let mut response = responding.await?;
+            if let Some(body) = small_body.filter(|_| !is_consumed.load(Ordering::Relaxed)) {
+                body.discard_rest().await;
+            }
             // A device asks for the open round before it uploads, so a first response never waits.
             let class = activity.get_class();
             if matches!(class, Requesting | LongResponse) {
@@ -226,11 +270,9 @@ mod tests {
     use axum::Extension;
     use axum::body::Body;
     use axum::routing::{get, put};
-    use futures::FutureExt;
     use http::StatusCode;
     use tokio::io::{AsyncReadExt, DuplexStream, duplex};
     use tokio::task::JoinHandle;
-    use tokio::time::Instant;
 
     use super::*;
     use crate::activity::BUSY_GRACE_PERIOD;
@@ -273,6 +315,7 @@ mod tests {
                     .route("/poll", get(wait_for_event))
                     .route("/download", get(async || vec![0u8; 1 << 20])),
                 acceptor: None,
+                handshake_queue: HandshakeQueue::default(),
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
             });
@@ -290,8 +333,9 @@ mod tests {
                 Evictor::new(Arc::clone(&self.queue)),
             );
             let (client, server) = duplex(1 << 18);
+            let activity = Activity::new(evictor, expected_bytes);
             let serving =
-                async move { handler.serve_socket(server, evictor, expected_bytes).await };
+                async move { handler.serve_socket(server, activity, Instant::now()).await };
             (client, tokio::spawn(serving))
         }
 
@@ -396,11 +440,7 @@ mod tests {
         );
     }
 
-    /// Known issue: Each refused upload closes its connection, so its retry costs a TLS handshake. Near an aggregator's
-    /// CPU limit the retries can then displace the uploads, and intake stays low after an outage has ended.
-    /// Remedy: Keep half of the aggregators' CPU spare, or terminate TLS at a load balancer.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the retry needs a new connection")]
     async fn a_refused_upload_is_retried_on_the_same_connection() {
         let server = TestServer::new();
         let send_twice = async |request: &[u8]| {
@@ -415,10 +455,30 @@ mod tests {
         };
         assert!(send_twice(b"PUT /refusal HTTP/1.1\r\ncontent-length: 0\r\n\r\n").await);
         let head = b"PUT /refusal HTTP/1.1\r\ncontent-length: 20000\r\n\r\n";
-        assert!(
-            send_twice(&[&head[..], &[0; 20_000]].concat()).await,
-            "known issue: the retry needs a new connection"
-        );
+        assert!(send_twice(&[&head[..], &[0; 20_000]].concat()).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unread_body_is_never_taken_for_a_request() {
+        const BODY: &str = "PUT /refusal HTTP/1.1\r\n\r\n";
+        // Each has the headers, the body's size, its delay in milliseconds, and whether the connection stays open.
+        let cases = [
+            ("", BODY.len(), 50, true),
+            ("", BODY.len(), 200, false),
+            ("", 100_000, 50, false),
+            ("expect: 100-continue\r\n", BODY.len(), 50, false),
+        ];
+        for (header, size, delay_ms, is_kept) in cases {
+            let head = format!("PUT /refusal HTTP/1.1\r\n{header}content-length: {size}\r\n\r\n");
+            let server = TestServer::new();
+            let (mut client, _task) = server.open_connections(1, head.as_bytes()).await.remove(0);
+            sleep(Duration::from_millis(delay_ms)).await;
+            client.write_all(BODY.as_bytes()).await.unwrap();
+            let mut replies = String::new();
+            client.read_to_string(&mut replies).await.unwrap();
+            assert_eq!(replies.matches("HTTP/1.1").count(), 1, "{replies}");
+            assert_eq!(!replies.contains("connection: close"), is_kept, "{replies}");
+        }
     }
 
     /// Sends `input`, then neither sends nor reads. Returns how long the server kept the connection.

@@ -34,6 +34,11 @@ impl LowPriorityQueue {
         yield_now().await;
     }
 
+    /// Counts the responses in the current pass.
+    pub(crate) fn count_turns(&self) -> usize {
+        TURNS_PER_PASS - self.0.available_permits()
+    }
+
     /// Makes each chunk of a large `body` wait for its turn.
     pub(crate) fn queue_chunks(&self, body: Body) -> Body {
         if body.size_hint().lower() <= DOWNLOAD_CHUNK_BYTES as u64 {

@@ -13,11 +13,11 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::connection::ConnectionHandler;
 use crate::eviction::{EvictionQueue, Evictor};
+use crate::handshake_queue::HandshakeQueue;
 use crate::low_priority::LowPriorityQueue;
 use crate::revoked_certificates::RevokedCertificates;
 use crate::{ServerTls, TlsAcceptor, TransportError};
@@ -149,17 +149,21 @@ impl Server {
         let handler = Arc::new(ConnectionHandler {
             router: router.clone(),
             acceptor: self.acceptor.clone(),
+            handshake_queue: HandshakeQueue::default(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });
+        let dispatcher = Arc::clone(&handler);
+        let _dispatching = AbortOnDropHandle::new(tokio::spawn(async move {
+            let responses = &dispatcher.low_priority_queue;
+            dispatcher.handshake_queue.dispatch_turns(responses).await;
+        }));
         let connections = TaskTracker::new();
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {
             let handler = Arc::clone(&handler);
             let evictor = Evictor::new(Arc::clone(&self.eviction_queue));
             let serving = Box::pin(async move {
-                let expected_bytes = ExpectedBytes::default();
-                let socket = BurstSocket::new(socket, expected_bytes.clone());
-                handler.serve_socket(socket, evictor, expected_bytes).await;
+                handler.serve_tcp_stream(socket, evictor).await;
                 drop(slot);
             });
             // A child token has its own lock, so connections do not contend when they poll it.

@@ -74,7 +74,7 @@ pub(crate) fn build_router(
         .merge(catalogue_routes.unwrap_or_default())
         .method_not_allowed_fallback(async |method| reply::reject_method(&method))
         .fallback(async || reply::reject_route())
-        .layer(middleware::map_response(move |response| {
-            std::future::ready(error_replies.finish_reply(response))
+        .layer(middleware::map_response(move |method, response| {
+            std::future::ready(error_replies.finish_reply(&method, response))
         }))
 }

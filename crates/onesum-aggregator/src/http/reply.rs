@@ -50,7 +50,7 @@ impl IntoResponse for RequestError {
 
 impl ErrorReplies {
     /// Counts an error reply, says when to retry, and logs the cause if it is in this node.
-    pub fn finish_reply(&self, mut response: Response) -> Response {
+    pub fn finish_reply(&self, method: &Method, mut response: Response) -> Response {
         let Some(RequestError {
             problem,
             cause,
@@ -65,8 +65,8 @@ impl ErrorReplies {
         if let Some(cause) = cause {
             self.failures.report_failure("request", &cause);
         }
-        if problem.code == ErrorCode::Overloaded {
-            // A refused device waits for seconds, or goes to another node.
+        // A refused download frees its connection. The retry of an upload should cost no handshake.
+        if problem.code == ErrorCode::Overloaded && method != Method::PUT {
             (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         if problem.retry {

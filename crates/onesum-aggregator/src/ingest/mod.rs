@@ -1,6 +1,7 @@
 //! Takes uploads in: admission, staging, validation of their bodies, and the calls of a submitting device.
 
 mod admission;
+mod load;
 mod pending;
 mod staging;
 mod submission;
@@ -8,7 +9,8 @@ mod validation;
 
 #[cfg(test)]
 pub(crate) use admission::MIN_WINDOW_SIZE;
-pub(crate) use admission::{Admission, Load};
+pub(crate) use admission::{Admission, NodeAdmission};
+pub(crate) use load::LoadMeter;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, StagedBody, StagingError, compute_slot_overhead};
 pub(crate) use staging::{

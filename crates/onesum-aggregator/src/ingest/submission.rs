@@ -12,7 +12,8 @@ use onesum_transport::BodyReader;
 use prometheus::Histogram;
 use tokio::time::{Instant, sleep_until};
 
-use super::admission::{Admission, ReplicaLoad, WindowGuard};
+use super::admission::{Admission, Overload, ReplicaLoad};
+use super::load::LoadMeter;
 use super::pending::PendingVerdicts;
 use super::staging::{StagedBody, Staging, StagingError};
 use super::validation::Validation;
@@ -45,6 +46,7 @@ pub(crate) struct Submissions {
     pub announcements: Arc<Announcements>,
     pub revocations: Arc<Revocations>,
     pub admission: Arc<Admission>,
+    pub load_meter: Arc<LoadMeter>,
     pub staging: Arc<Staging>,
     pub validation: Arc<Validation>,
     pub pending_verdicts: Arc<PendingVerdicts>,
@@ -185,20 +187,21 @@ impl Submissions {
             return Ok(receipt);
         }
         self.check_model(round, model)?;
+        // A read of the ledger would be most of the cost of a refusal.
+        self.check_admission(round, entry.device_id(), |upload_count| {
+            self.admission.check_room(upload_count)
+        })?;
         let since = requested_at - self.choose_max_view_age(extent);
         if let Some(receipt) = self.find_receipt_since(since, round, entry, budget).await? {
             return Ok(receipt);
         }
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
         extent.check_size(announced.round.upload_size())?;
-        // This precedes the entry's signatures, which would be most of the cost of a refusal.
-        let arrival = (self.check_member_memory(round))
-            .and_then(|()| self.check_admission(round, entry.device_id()));
-        if arrival.is_err() {
-            // A device retries `overloaded` until the round closes, which an outage prevents.
-            self.readiness.check_readiness()?;
-        }
-        let arrival = arrival?;
+        // These precede the entry's signatures, which cost more.
+        (self.check_member_memory(round)).map_err(|error| self.prefer_outage(error))?;
+        let arrival = self.check_admission(round, entry.device_id(), |upload_count| {
+            self.admission.try_admit(entry.device_id(), upload_count)
+        })?;
         let round_with_model = announced.round.clone().with_model(model);
         (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
         let task = announced.round.task();
@@ -356,25 +359,30 @@ impl Submissions {
         async { task.await.unwrap_or(Err(UploadFailure::Lost)) }
     }
 
-    /// A device that holds a slot was admitted before.
-    fn check_admission(
+    /// Calls `admit` with the node's uploads in progress, unless the device holds a slot, and so was admitted before.
+    fn check_admission<T: Default>(
         &self,
         round: RoundNumber,
         device_id: DeviceId,
-    ) -> RequestResult<Option<WindowGuard>> {
+        admit: impl FnOnce(usize) -> Result<T, Overload>,
+    ) -> RequestResult<T> {
         if self.staging.has_open_upload(round, device_id) {
-            return Ok(None);
+            return Ok(T::default());
         }
         // Congestion is the fault of the tasks that upload most, so only they are refused for it.
         let upload_count = match self.staging.get_quota().has_mean_share() {
-            true => self.staging.measure_usage().slot_count,
+            true => self.load_meter.measure_load().upload_count,
             false => 0,
         };
-        let result = self.admission.try_admit(device_id, upload_count);
-        result.map_err(|overload| {
+        admit(upload_count).map_err(|overload| {
             self.staging.record_refusal();
-            self.refuse_upload(round, device_id, overload)
+            self.prefer_outage(self.refuse_upload(round, device_id, overload))
         })
+    }
+
+    /// A device retries `overloaded` until the round closes, which an outage prevents.
+    fn prefer_outage(&self, overload: RequestError) -> RequestError {
+        (self.readiness.check_readiness().err()).map_or(overload, Into::into)
     }
 
     /// A member cannot be dropped, so the room for it and for the uploads that await their verdict is

@@ -83,11 +83,7 @@ async fn an_unready_node_with_a_full_window_reports_the_outage() {
     assert_eq!(get_code(refusal), Some(ErrorCode::Unavailable));
 }
 
-/// Known issue: Each task has its own admission window, although all share the aggregator and the replicas. So dozens of
-/// busy tasks are admitted far beyond capacity, and intake can collapse, with a zone's loss or without any fault.
-/// Remedy: Size the servers for the peak of all tasks together, or run fewer busy tasks in one deployment.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the tasks' admission windows multiply")]
 async fn further_tasks_do_not_raise_the_uploads_that_a_node_admits() {
     let first = Cluster::new(100);
     let node = first.start_node().await;
@@ -108,8 +104,5 @@ async fn further_tasks_do_not_raise_the_uploads_that_a_node_admits() {
             );
         }
     }
-    assert!(
-        guards.len() <= 2 * single_size,
-        "known issue: the tasks' admission windows multiply"
-    );
+    assert!(guards.len() <= 2 * single_size, "{}", guards.len());
 }

@@ -9,6 +9,8 @@ pub enum Case {
     Link,
     /// The aggregator's CPU
     Cpu,
+    /// The same with small uploads, of which a TLS handshake is a large part
+    CpuSmall,
     /// The aggregator's memory for uploads
     Staging,
     /// The replicas' CPU
@@ -77,6 +79,12 @@ impl Case {
                 median_uplink_mbit_s: 25.0,
                 saturating_phone_count: 130,
                 core_shares: Some((Role::Aggregator, &[0.5])),
+                ..defaults
+            },
+            Self::CpuSmall => Settings {
+                dimension: 1_000,
+                saturating_phone_count: 100,
+                core_shares: Some((Role::Aggregator, &[0.2])),
                 ..defaults
             },
             Self::Staging => Settings {

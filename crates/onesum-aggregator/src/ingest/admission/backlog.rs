@@ -13,7 +13,9 @@ use tokio::time::Instant;
 use super::outage::MAX_VALIDATION_GAP;
 
 /// The limit aims at this many uploads beside those in batches, so that the replicas never wait for one.
-const TARGET_QUEUE_LENGTH: usize = 48;
+const MIN_TARGET_QUEUE_LENGTH: usize = 48;
+/// A batch has the uploads of one task, so a shorter queue for each would make the batches small and costly.
+const TASK_QUEUE_LENGTH: usize = 8;
 /// Once the replicas are known to be saturated, this much wait shows that they still are.
 const MIN_STANDING_QUEUE_TIME: Duration = Duration::from_millis(50);
 
@@ -25,7 +27,7 @@ const MIN_DOUBLING_SECONDS: f64 = 1.0;
 const MAX_DOUBLING_COUNT: f64 = 2.0;
 
 /// Uploads complete at most this much faster than the replicas validate them, apart from a burst of
-/// [`TARGET_QUEUE_LENGTH`]. Otherwise those that fill the limit at once would also complete at once.
+/// the target length. Otherwise those that fill the limit at once would also complete at once.
 const MAX_RATE_FACTOR: f64 = 1.1;
 
 /// A validation takes one round trip, so one that has lasted this long has waited behind others.
@@ -48,6 +50,8 @@ pub(super) struct BacklogLimit {
     /// What a validation takes at idle replicas, with the wait for its batch.
     min_seconds: MovingMean,
     pub replica_load: ReplicaLoad,
+    /// The tasks with a complete upload.
+    pub busy_task_count: usize,
     /// `None` unless validations have queued recently.
     saturation: Option<Saturation>,
 }
@@ -92,6 +96,7 @@ impl BacklogLimit {
                 batch_latency: Duration::ZERO,
                 has_waiting_batch: true,
             },
+            busy_task_count: 0,
             saturation: None,
         }
     }
@@ -106,8 +111,9 @@ impl BacklogLimit {
         let unqueued_seconds = self.upload_seconds.get_mean()
             + self.min_seconds.get_mean()
             + self.replica_load.batch_latency.as_secs_f64();
-        let limit = rate * unqueued_seconds + TARGET_QUEUE_LENGTH as f64;
-        let burst_duration = self.compute_interval(saturation) * TARGET_QUEUE_LENGTH as u32;
+        let limit = rate * unqueued_seconds + self.compute_target_length() as f64;
+        let burst_duration =
+            self.compute_interval(saturation) * self.compute_target_length() as u32;
         ((self.arriving.len() + queue_length) as f64) < limit
             && saturation.paced_until < Instant::now() + burst_duration
     }
@@ -122,10 +128,12 @@ impl BacklogLimit {
         }
     }
 
-    /// Ignores the id of any other upload.
-    pub fn remove_arrival(&mut self, id: UploadId) {
+    /// Returns `false` for the id of any other upload.
+    pub fn remove_arrival(&mut self, id: UploadId) -> bool {
         self.count_arrival_time();
-        self.ended_count += usize::from(self.arriving.remove(&id));
+        let is_arrival = self.arriving.remove(&id);
+        self.ended_count += usize::from(is_arrival);
+        is_arrival
     }
 
     pub fn record_complete_upload(&mut self) {
@@ -149,7 +157,8 @@ impl BacklogLimit {
             true => queue_time.saturating_sub(self.replica_load.batch_latency),
             false => Duration::ZERO,
         };
-        if queue_time > MIN_QUEUED_VALIDATION_TIME && queue_length > TARGET_QUEUE_LENGTH {
+        let target_length = self.compute_target_length();
+        if queue_time > MIN_QUEUED_VALIDATION_TIME && queue_length > target_length {
             self.saturation.get_or_insert(Saturation {
                 gap_seconds: MovingMean::default(),
                 queued_at: now,
@@ -166,10 +175,14 @@ impl BacklogLimit {
             (saturation.gap_seconds).add_value(gap.as_secs_f64(), value_count);
         }
         saturation.is_queued =
-            queue_time > MIN_STANDING_QUEUE_TIME && queue_length >= TARGET_QUEUE_LENGTH / 2;
+            queue_time > MIN_STANDING_QUEUE_TIME && queue_length >= target_length / 2;
         if saturation.is_queued {
             saturation.queued_at = now;
         }
+    }
+
+    fn compute_target_length(&self) -> usize {
+        MIN_TARGET_QUEUE_LENGTH.max(self.busy_task_count * TASK_QUEUE_LENGTH)
     }
 
     /// Returns the validations per second, raised for the time since they last queued.
@@ -195,7 +208,7 @@ impl BacklogLimit {
 
     /// The means cover about two durations of an upload.
     fn count_remembered_values(&self) -> usize {
-        2 * (self.arriving.len() + TARGET_QUEUE_LENGTH)
+        2 * (self.arriving.len() + self.compute_target_length())
     }
 
     fn count_arrival_time(&mut self) {

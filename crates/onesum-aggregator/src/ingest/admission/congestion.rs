@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use super::window::MIN_WINDOW_SIZE;
+use super::shares::MIN_WINDOW_SIZE;
 
 /// A probe is slow if its round trip exceeds the base by more than this.
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(100);
@@ -43,11 +43,11 @@ const MIN_PERIOD_PROBE_COUNT: u32 = 3;
 const PERIODS_BEFORE_TRIAL: u32 = 2;
 
 /// What the uploads demand of this node.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
     /// The uploads in progress.
     pub upload_count: usize,
-    /// The body bytes that the process has received so far.
+    /// The body bytes that the running tasks have received so far.
     pub received_bytes: u64,
 }
 
@@ -229,7 +229,8 @@ impl SlowPeriod {
             return None;
         }
         // A saturated link or CPU keeps its rate of bytes, however many uploads share it.
-        let rate = (load.received_bytes - self.start_bytes) as f64 / duration.as_secs_f64();
+        let byte_count = load.received_bytes.saturating_sub(self.start_bytes);
+        let rate = byte_count as f64 / duration.as_secs_f64();
         if self.max_upload_count <= MIN_WINDOW_SIZE
             || rate < self.history.peak_rate / 2.0
             || (self.history.trial).is_some_and(|trial| rate > trial.required_rate)

@@ -19,6 +19,9 @@ const DEVICE_RATES: [f64; 5] = [0.4e6, 0.8e6, 1.25e6, 2e6, 4e6];
 /// Uploads arrive at their devices' rates, wait in turn for validation, and are committed in batches.
 struct Node {
     admission: Arc<Admission>,
+    /// If there are any, the uploads go to these tasks in turn, instead of to that of `admission`.
+    tasks: Vec<Arc<Admission>>,
+    next_task_index: usize,
     upload_size: usize,
     commit_interval: Duration,
     /// Uploads per second. Refused devices go elsewhere.
@@ -34,7 +37,7 @@ struct Node {
     stall_period: usize,
     offered_count: usize,
     /// Each with the time of its last byte.
-    arriving: Vec<(Instant, Option<WindowGuard>)>,
+    arriving: Vec<(Instant, WindowGuard)>,
     validating: VecDeque<(Instant, WindowGuard)>,
     queued: Vec<(Instant, WindowGuard)>,
     committing: Vec<(Instant, WindowGuard)>,
@@ -52,7 +55,9 @@ impl Node {
     /// Is offered `load_factor` times the small uploads that it can validate.
     fn new(load_factor: f64) -> Self {
         Self {
-            admission: Admission::new(SMALL_UPLOAD_SIZE).into(),
+            admission: NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE),
+            tasks: Vec::new(),
+            next_task_index: 0,
             upload_size: SMALL_UPLOAD_SIZE,
             commit_interval: Duration::from_millis(50),
             offered_rate: 400.0 * load_factor,
@@ -72,12 +77,20 @@ impl Node {
 
     fn with_large_uploads() -> Self {
         Self {
-            admission: Admission::new(LARGE_UPLOAD_SIZE).into(),
+            admission: NodeAdmission::new().add_task(LARGE_UPLOAD_SIZE),
             upload_size: LARGE_UPLOAD_SIZE,
             commit_interval: Duration::from_millis(750),
             offered_rate: 90.0,
             commit_seconds: 0.6,
             ..Self::new(0.0)
+        }
+    }
+
+    fn with_tasks(self, task_count: usize) -> Self {
+        let add_task = |_| self.admission.node.add_task(self.upload_size);
+        Self {
+            tasks: (0..task_count).map(add_task).collect(),
+            ..self
         }
     }
 
@@ -93,8 +106,8 @@ impl Node {
             }
             advance(STEP).await;
             let now = Instant::now();
-            for _arrival in self.arriving.extract_if(.., |(end, _)| *end <= now) {
-                let guard = self.admission.track_verdict(self.commit_interval);
+            for (_, arrival) in self.arriving.extract_if(.., |(end, _)| *end <= now) {
+                let guard = arrival.admission.track_verdict(self.commit_interval);
                 self.validating.push_back((now, guard));
             }
             let valid_count = self.count_validations(step_index);
@@ -129,7 +142,11 @@ impl Node {
     }
 
     fn offer_upload(&mut self) -> Result<(), Overload> {
-        let arrival = self.admission.try_admit(DEVICE_ID, self.arriving.len())?;
+        self.next_task_index = (self.next_task_index + 1) % self.tasks.len().max(1);
+        let admission = (self.tasks.get(self.next_task_index)).unwrap_or(&self.admission);
+        let arrival = admission
+            .try_admit(DEVICE_ID, self.arriving.len())?
+            .unwrap();
         self.offered_count += 1;
         let device_rate = DEVICE_RATES[self.offered_count % DEVICE_RATES.len()];
         let seconds = match self.offered_count % self.stall_period {
@@ -266,11 +283,11 @@ async fn a_stall_under_light_load_does_not_hold_back_a_later_ramp() {
 
 #[tokio::test(start_paused = true)]
 async fn refused_devices_return_at_the_rate_of_the_capacity() {
-    let admission = Admission::new(SMALL_UPLOAD_SIZE);
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let refuse_devices = |count| {
         (0..count)
             .map(|_| admission.schedule_retry(Duration::MAX))
-            .last()
+            .max()
     };
     let to_seconds = |delay: Option<Duration>| delay.unwrap().as_secs();
     assert_eq!(to_seconds(refuse_devices(1)), 0);
@@ -282,7 +299,7 @@ async fn refused_devices_return_at_the_rate_of_the_capacity() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let delay = Mutex::new(Duration::from_millis(80));
     let check_refusals = async {
         for (delay_ms, expected) in [(80, None), (200, Some(Overload::Congestion)), (80, None)] {
@@ -302,7 +319,7 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
         assert!(admission.try_admit(DEVICE_ID, 2 * MIN_WINDOW_SIZE).is_ok());
     };
     tokio::select! {
-        never = admission.run_probe(pending::<()>, || sleep(*delay.lock()), keep_load(MIN_WINDOW_SIZE)) => never,
+        never = admission.node.run_probe(pending::<()>, || sleep(*delay.lock()), keep_load(MIN_WINDOW_SIZE)) => never,
         () = check_refusals => {}
     }
 }
@@ -314,7 +331,7 @@ async fn count_uploads_after_latency_step(
     upload_count: usize,
     compute_rate: fn(usize, Duration) -> usize,
 ) -> usize {
-    let admission = Arc::new(Admission::new(LARGE_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(LARGE_UPLOAD_SIZE);
     let step_at = Instant::now() + Duration::from_secs(2);
     let load = Cell::new(Load {
         upload_count,
@@ -332,7 +349,7 @@ async fn count_uploads_after_latency_step(
     };
     let ask_peer = || sleep(Duration::from_millis(120) * u32::from(Instant::now() >= step_at));
     tokio::select! {
-        never = admission.run_probe(ask_peer, pending::<()>, || load.get()) => never,
+        never = admission.node.run_probe(ask_peer, pending::<()>, || load.get()) => never,
         () = offer_uploads => load.get().upload_count,
     }
 }
@@ -353,7 +370,7 @@ async fn a_lasting_delay_limits_the_uploads_only_if_they_explain_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_steady_load_sends_few_probes() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let probe_count = Cell::new(0);
     let ask_peer = || async { probe_count.update(|count| count + 1) };
     let offer_uploads = async {
@@ -363,14 +380,14 @@ async fn a_steady_load_sends_few_probes() {
         }
     };
     tokio::select! {
-        never = admission.run_probe(ask_peer, ask_peer, keep_load(100)) => never,
+        never = admission.node.run_probe(ask_peer, ask_peer, keep_load(100)) => never,
         () = offer_uploads => assert_eq!(probe_count.get(), 30),
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn distant_peers_with_jitter_are_no_congestion() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let delays_ms = Mutex::new([250, 500].into_iter().cycle());
     let ask_peer = || sleep(Duration::from_millis(delays_ms.lock().next().unwrap()));
     let offer_uploads = async {
@@ -380,14 +397,14 @@ async fn distant_peers_with_jitter_are_no_congestion() {
         }
     };
     tokio::select! {
-        never = admission.run_probe(ask_peer, pending::<()>, keep_load(100)) => never,
+        never = admission.node.run_probe(ask_peer, pending::<()>, keep_load(100)) => never,
         () = offer_uploads => {}
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn repeated_failing_uploads_do_not_fill_the_window() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     admission.record_failed_upload(RoundNumber::FIRST, DEVICE_ID);
     let attempts =
         (0..2 * admission.compute_window_size()).map(|_| admission.try_admit(DEVICE_ID, 0));
@@ -396,7 +413,7 @@ async fn repeated_failing_uploads_do_not_fill_the_window() {
 
 #[tokio::test(start_paused = true)]
 async fn a_queue_that_the_close_discards_limits_the_window_to_half_of_the_rate_of_verdicts() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
     advance(Duration::from_millis(750)).await;
     uploads.drain(..15);
@@ -407,7 +424,7 @@ async fn a_queue_that_the_close_discards_limits_the_window_to_half_of_the_rate_o
 
 #[tokio::test(start_paused = true)]
 async fn a_small_window_shrinks_before_a_verdict_is_late() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let mut sizes = Vec::new();
     for (upload_count, interval_ms) in [(40, 50), (2, 600)] {
         let uploads: Vec<_> = (0..upload_count)
@@ -424,7 +441,7 @@ async fn a_small_window_shrinks_before_a_verdict_is_late() {
 
 #[tokio::test(start_paused = true)]
 async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
     (uploads.iter()).for_each(|upload| upload.record_validation(STEP));
     advance(Duration::from_secs(3)).await;
@@ -434,7 +451,7 @@ async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_verdict_after_the_close_is_explained_by_the_discarded_queue() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
     for uploads in uploads[..20].chunks(5) {
         advance(Duration::from_millis(750)).await;
@@ -457,7 +474,7 @@ async fn a_node_that_validates_4_uploads_a_second_admits_fewer_than_16() {
 }
 
 async fn assert_short_waits_at_slow_replicas(validation_interval: Duration) {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let add_upload = || (Instant::now(), admission.track_verdict(Duration::ZERO));
     let mut queue = VecDeque::from_iter((0..80).map(|_| add_upload()));
     for verdict_index in 0..400 {
@@ -530,7 +547,7 @@ async fn a_pause_of_the_replicas_causes_no_refusal_once_its_backlog_is_gone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_saturated_node_does_not_take_its_own_delay_for_an_outage_of_the_replicas() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
     advance(Duration::from_secs(3)).await;
     admission.record_view_age(Duration::from_secs(3));
@@ -541,7 +558,7 @@ async fn a_saturated_node_does_not_take_its_own_delay_for_an_outage_of_the_repli
 #[tokio::test(start_paused = true)]
 async fn round_trips_to_distant_replicas_do_not_limit_the_window() {
     const VALIDATION_TIME: Duration = Duration::from_secs(3);
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let mut uploads = VecDeque::new();
     for _ in 0..6_000 {
         if uploads.len() < admission.compute_window_size() {
@@ -598,12 +615,14 @@ async fn long_uploads_reach_saturated_replicas_at_a_steady_rate() {
 
 #[test]
 fn a_busy_runtime_of_requests_is_congestion() {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     let build_runtime = || Builder::new_current_thread().enable_time().build().unwrap();
     let (probe_runtime, request_runtime) = (build_runtime(), build_runtime());
     // Afterwards nothing drives that runtime, as if one connection occupied it.
     request_runtime.block_on(async { drop(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE)) });
-    let probing = admission.run_probe(|| async {}, || async {}, keep_load(MIN_WINDOW_SIZE));
+    let probing = admission
+        .node
+        .run_probe(|| async {}, || async {}, keep_load(MIN_WINDOW_SIZE));
     probe_runtime.block_on(async {
         pause();
         let _elapsed = timeout(Duration::from_secs(1), probing).await;
@@ -615,7 +634,7 @@ fn a_busy_runtime_of_requests_is_congestion() {
 #[tokio::test(start_paused = true)]
 async fn slow_validations_without_a_waiting_batch_do_not_hold_back_a_ramp() {
     const VALIDATION_TIME: Duration = Duration::from_millis(500);
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let admission = NodeAdmission::new().add_task(SMALL_UPLOAD_SIZE);
     admission.record_replica_load(ReplicaLoad {
         batch_latency: STEP,
         has_waiting_batch: false,
@@ -633,6 +652,72 @@ async fn slow_validations_without_a_waiting_batch_do_not_hold_back_a_ramp() {
             guard.record_validation(STEP);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forty_tasks_keep_the_queue_as_short_as_one() {
+    for load_factor in [1.5, 5.0] {
+        let mut node = Node::new(load_factor).with_tasks(40);
+        let totals = node.run(15).await;
+        assert_busy_with_short_queue(&node, &totals);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_intake_returns_after_an_outage_with_one_task_or_forty() {
+    for (task_count, remaining_rate) in [(1, 0.0), (1, 20.0), (40, 0.0), (40, 20.0)] {
+        let mut node = Node::new(0.95).with_tasks(task_count);
+        for (validation_rate, seconds) in [(400.0, 10), (remaining_rate, 60), (400.0, 30)] {
+            node.validation_rate = validation_rate;
+            node.run(seconds).await;
+        }
+        let totals = node.run(10).await;
+        assert_eq!(totals.refused_count, 0, "{task_count}, {remaining_rate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_overloads_the_node_keeps_no_other_out() {
+    let mut node = Node::new(20.0);
+    let quiet_task = node.admission.node.add_task(SMALL_UPLOAD_SIZE);
+    let mut uploads = VecDeque::new();
+    for _ in 0..300 {
+        node.run_steps(10).await;
+        drop(quiet_task.try_admit(DEVICE_ID, 0).unwrap());
+        uploads.push_back(quiet_task.track_verdict(STEP));
+        uploads.drain(..uploads.len().saturating_sub(8));
+    }
+    assert!(node.run(1).await.refused_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_task_does_not_limit_another() {
+    let mut node = Node::new(0.3);
+    let stalled_task = node.admission.node.add_task(SMALL_UPLOAD_SIZE);
+    let _uploads = Vec::from_iter((0..300).map(|_| stalled_task.track_verdict(STEP)));
+    assert_eq!(node.run(20).await.refused_count, 0);
+    assert_eq!(stalled_task.compute_window_size(), MIN_WINDOW_SIZE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verdicts_on_small_uploads_do_not_admit_more_large_ones() {
+    let mut node = Node::new(5.0);
+    node.validation_rate = 4_000.0;
+    let large_task = node.admission.node.add_task(LARGE_UPLOAD_SIZE);
+    node.run(10).await;
+    assert!(node.admission.compute_window_size() > 2_000);
+    assert_eq!(large_task.compute_window_size(), 76);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_refused_devices_of_all_tasks_share_the_rate_of_the_capacity() {
+    let node = NodeAdmission::new();
+    let tasks = [(); 40].map(|()| node.add_task(SMALL_UPLOAD_SIZE));
+    let delays =
+        (tasks.iter().cycle().take(5 * 200 + 40)).map(|task| task.schedule_retry(Duration::MAX));
+    assert_eq!(delays.max().unwrap().as_secs(), 5);
+    let later_task = node.add_task(SMALL_UPLOAD_SIZE);
+    assert_eq!(later_task.schedule_retry(Duration::MAX).as_secs(), 0);
 }
 
 /// Known issue: Uploads that take seconds to send, and began before the replicas became saturated or

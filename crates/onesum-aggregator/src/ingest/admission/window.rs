@@ -1,5 +1,6 @@
 //! Limits the uploads that await a verdict to as many as the node has shown that it finishes within
-//! a target time. By Little's law, none then waits longer, whichever step is the bottleneck. No I/O.
+//! a target time. By Little's law, none then waits longer, whichever step is the bottleneck. All tasks
+//! share those steps, and so one window. No I/O.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,31 +9,23 @@ use tokio::time::Instant;
 
 use super::backlog::{BacklogLimit, MIN_QUEUED_VALIDATION_TIME, UploadId};
 use super::outage::{MAX_VALIDATION_GAP, OutageTimer};
+use super::shares::{INITIAL_CAPACITY, MIN_WINDOW_SIZE, ShareId, Shares};
 use super::target::Target;
 
-/// A node with fewer uploads refuses none, unless even those queue at the replicas.
-pub(crate) const MIN_WINDOW_SIZE: usize = 16;
-/// The minimum in that case. A batch of one upload would waste half of the replicas' time.
+/// The minimum while uploads queue at the replicas. A batch of one upload would waste half of their time.
 const MIN_QUEUED_WINDOW_SIZE: usize = 2;
-/// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
-const INITIAL_CAPACITY: usize = 300;
-const INITIAL_CAPACITY_BYTES: usize = 1 << 30;
 
-/// A new upload is in the window for this long, since a small one is complete by then. One that
-/// stalls therefore keeps nobody out.
-const ARRIVAL_DURATION: Duration = Duration::from_millis(750);
-/// What a typical device sends in that time. A larger upload counts only with this share of its bytes.
-const ARRIVAL_BYTES: f64 = 1e6;
+/// Tasks below their share may fill the window to this multiple, while another task's excess drains.
+const MAX_OVERFLOW_FACTOR: usize = 2;
 
 /// The longest time that a refused device is told to wait.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 pub(super) struct Window {
     target: Target,
-    arrival_weight: f64,
+    pub shares: Shares,
     /// The most verdicts within one target time, since the last late one.
     capacity: usize,
-    arrival_times: BTreeMap<UploadId, Instant>,
     pending: BTreeMap<UploadId, PendingUpload>,
     /// Those within the target time.
     verdict_times: VecDeque<Instant>,
@@ -49,8 +42,6 @@ pub(super) struct Window {
     outages: OutageTimer,
     pub backlog: BacklogLimit,
     next_id: UploadId,
-    /// When the last refused device was told to return.
-    last_retry_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -66,13 +57,11 @@ struct PendingUpload {
 }
 
 impl Window {
-    pub fn new(upload_size: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             target: Target::default(),
-            arrival_weight: (ARRIVAL_BYTES / upload_size as f64).min(1.0),
-            capacity: (INITIAL_CAPACITY_BYTES / upload_size)
-                .clamp(MIN_WINDOW_SIZE, INITIAL_CAPACITY),
-            arrival_times: BTreeMap::new(),
+            shares: Shares::default(),
+            capacity: INITIAL_CAPACITY,
             pending: BTreeMap::new(),
             verdict_times: VecDeque::new(),
             expired_verdict_at: None,
@@ -85,42 +74,59 @@ impl Window {
             outages: OutageTimer::default(),
             backlog: BacklogLimit::new(),
             next_id: 0,
-            last_retry_at: Instant::now(),
         }
     }
 
-    /// Returns the most uploads that the window takes now.
-    pub fn compute_size(&mut self) -> usize {
-        let is_stalled = (self.pending.first_key_value())
-            .is_some_and(|(_, oldest)| self.target.is_late(oldest.completed_at.elapsed()));
-        match is_stalled {
-            // New uploads compete with the late ones for the CPU, so a whole window would double their wait.
-            true => (self.count_recent_verdicts() / 2).max(self.capacity.min(MIN_WINDOW_SIZE)),
-            false => self.capacity,
+    /// Returns the most uploads of one task that the window takes now.
+    pub fn compute_size(&mut self, share_id: ShareId) -> usize {
+        let (now, target) = (Instant::now(), &self.target);
+        let share = self.shares.get_mut(share_id);
+        let size = self.capacity.min(share.proven_capacity);
+        // The cause of a late upload may affect no other task.
+        if !target.is_late(share.measure_longest_wait(now)) {
+            return size;
         }
+        // New uploads compete with the late ones for the CPU, so a whole window would double their wait.
+        let recent_count = share.count_recent_verdicts(target.get_duration());
+        let stalled_count =
+            (self.shares).count_shares(|share| target.is_late(share.measure_longest_wait(now)));
+        (recent_count / 2).max(size.min(MIN_WINDOW_SIZE).div_ceil(stalled_count))
     }
 
-    pub fn is_full(&mut self) -> bool {
-        while let Some(oldest) = self.arrival_times.first_entry()
-            && oldest.get().elapsed() >= ARRIVAL_DURATION
-        {
-            oldest.remove();
+    pub fn has_room(&mut self, share_id: ShareId) -> bool {
+        let now = Instant::now();
+        let own_count = self.shares.get_mut(share_id).measure_occupancy(now) as usize;
+        let own_size = self.compute_size(share_id);
+        let size = self.capacity.max(own_size);
+        let total_count = self.shares.measure_occupancy(now);
+        if own_count >= own_size || total_count >= size.saturating_mul(MAX_OVERFLOW_FACTOR) {
+            return false;
         }
-        let arrival_count = self.arrival_times.len() as f64 * self.arrival_weight;
-        self.pending.len() + arrival_count as usize >= self.compute_size()
-            || !(self.backlog).has_room(self.outages.count_active_validations())
+        (total_count < size && (self.backlog).has_room(self.outages.count_active_validations()))
+            || self.shares.is_below_equal_share(share_id, size)
     }
 
-    pub fn add_arrival(&mut self) -> UploadId {
+    pub fn add_arrival(&mut self, share_id: ShareId) -> UploadId {
         self.next_id += 1;
-        self.arrival_times.insert(self.next_id, Instant::now());
+        let share = self.shares.get_mut(share_id);
+        share.arrival_times.insert(self.next_id, Instant::now());
+        share.arriving_count += 1;
         self.backlog.add_arrival(self.next_id);
         self.next_id
     }
 
-    pub fn add_complete_upload(&mut self, commit_interval: Duration) -> UploadId {
-        self.target.commit_interval = commit_interval;
+    pub fn add_complete_upload(
+        &mut self,
+        share_id: ShareId,
+        commit_interval: Duration,
+    ) -> UploadId {
         self.next_id += 1;
+        let share = self.shares.get_mut(share_id);
+        share.completion_times.insert(self.next_id, Instant::now());
+        share.commit_interval = commit_interval;
+        self.target.commit_interval = self.shares.find_max_commit_interval();
+        self.backlog.busy_task_count =
+            (self.shares).count_shares(|share| !share.completion_times.is_empty());
         self.outages.start_validation();
         self.backlog.record_complete_upload();
         let upload = PendingUpload {
@@ -162,9 +168,11 @@ impl Window {
     }
 
     /// Removes an arrival, or a complete upload that has its verdict.
-    pub fn remove_upload(&mut self, id: UploadId) {
-        self.arrival_times.remove(&id);
-        self.backlog.remove_arrival(id);
+    pub fn remove_upload(&mut self, share_id: ShareId, id: UploadId) {
+        let share = self.shares.get_mut(share_id);
+        share.arrival_times.remove(&id);
+        share.completion_times.remove(&id);
+        share.arriving_count -= usize::from(self.backlog.remove_arrival(id));
         self.record_validation(id, Duration::ZERO);
         let Some(upload) = self.pending.remove(&id) else {
             return;
@@ -175,13 +183,9 @@ impl Window {
             + (self.verdict_count - upload.earlier_verdict_count)
             + (self.abandoned_count - upload.earlier_abandoned_count);
         let queue_time = upload.queue_time.unwrap_or_default();
-        if let Some(peak_count) = self
-            .target
-            .record_verdict(latency, queue_time, upload_count)
-        {
-            // The window shrank without need.
-            self.capacity = self.capacity.max(peak_count);
-        }
+        // With a peak count, the window shrank without need.
+        let peak_count = (self.target).record_verdict(latency, queue_time, upload_count);
+        self.capacity = self.capacity.max(peak_count.unwrap_or(0));
         self.verdict_times.push_back(Instant::now());
         let (recent_count, target) = (self.count_recent_verdicts(), self.target.get_duration());
         // Verdicts come in batches, and the work on the oldest began after the batch before it.
@@ -207,11 +211,20 @@ impl Window {
         if is_late || capacity > self.capacity {
             self.capacity = capacity;
         }
+        let share = self.shares.get_mut(share_id);
+        share.record_verdict();
+        let own_capacity = (capacity.max(peak_count.unwrap_or(0)))
+            .saturating_mul(share.count_recent_verdicts(target))
+            / recent_count.max(1);
+        share.proven_capacity = share.proven_capacity.max(own_capacity);
     }
 
     /// Removes a complete upload whose round closed during its validation. The close has emptied the
     /// queue before any verdict could be late, so the rate of validations limits the capacity instead.
-    pub fn abandon_upload(&mut self, id: UploadId) {
+    pub fn abandon_upload(&mut self, share_id: ShareId, id: UploadId) {
+        let completion_times = &mut self.shares.get_mut(share_id).completion_times;
+        completion_times.remove(&id);
+        let own_count = completion_times.len();
         let Some(upload) = self.pending.remove(&id) else {
             return;
         };
@@ -224,19 +237,26 @@ impl Window {
         }
         let validation_count = self.validation_count - upload.earlier_validation_count;
         let capacity = limit_queued_capacity(self.scale_to_target(validation_count, busy_time));
-        if self.pending.len() > capacity {
+        // Other tasks' uploads stay in the queue, and their verdicts show whether it is too long.
+        if own_count > capacity {
             self.capacity = self.capacity.min(capacity);
         }
     }
 
     /// Returns a refused device's delay. Devices return at the rate of the node's capacity, so
-    /// however many wait, their retries do not become the load.
-    pub fn schedule_retry(&mut self, max_delay: Duration) -> Duration {
+    /// however many wait, their retries do not become the load. Each task with such devices has an
+    /// equal part of that rate.
+    pub fn schedule_retry(&mut self, share_id: ShareId, max_delay: Duration) -> Duration {
         let now = Instant::now();
-        let delay = (self.last_retry_at.duration_since(now)
-            + self.target.get_duration() / self.capacity.max(MIN_WINDOW_SIZE) as u32)
-            .min(max_delay.min(MAX_RETRY_DELAY));
-        self.last_retry_at = now + delay;
+        let waiting_count = self.shares.count_shares(|share| share.last_retry_at > now);
+        let share = self.shares.get_mut(share_id);
+        let task_count = waiting_count + usize::from(share.last_retry_at <= now);
+        let capacity = (self.capacity.max(MIN_WINDOW_SIZE) as f64 / task_count as f64)
+            .min(share.proven_capacity as f64);
+        let delay = (share.last_retry_at.duration_since(now)
+            + self.target.get_duration().div_f64(capacity))
+        .min(max_delay.min(MAX_RETRY_DELAY));
+        share.last_retry_at = now + delay;
         delay
     }
 

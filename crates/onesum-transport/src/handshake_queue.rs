@@ -1,0 +1,147 @@
+//! Gives the connections that are being served priority over the TLS handshakes of new ones.
+//!
+//! Only a few handshakes start in each pass over the run queue. A pass of an idle server takes microseconds,
+//! so this limits no rate. A saturated server finishes the work that it has, and takes as many new connections
+//! as it has CPU left for. The others cost it only a socket. See `journal/overload-collapse.md`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+use crate::low_priority::LowPriorityQueue;
+
+/// Once a connection has waited this long, the newest goes first. In the order of arrival, every peer of a
+/// standing queue would try other servers too, and give up before its reply.
+const MAX_ORDERED_WAIT: Duration = Duration::from_millis(100);
+
+/// A pass has one handshake for this many responses of low priority, so that downloads keep no upload out.
+const RESPONSES_PER_HANDSHAKE: usize = 4;
+
+/// The connections that have sent their first bytes. `max_connections` bounds their count.
+#[derive(Default)]
+pub(crate) struct HandshakeQueue {
+    waiters: Mutex<Waiters>,
+    added: Notify,
+}
+
+#[derive(Default)]
+struct Waiters {
+    next_id: u64,
+    by_id: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+}
+
+impl HandshakeQueue {
+    /// Returns when the handshake on `socket` may start. Fails as soon as the peer has closed it.
+    pub(crate) async fn wait_for_turn(&self, socket: &TcpStream) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            () = wait_for_close(socket) => Err(io::ErrorKind::UnexpectedEof.into()),
+            () = self.wait_in_queue() => Ok(()),
+        }
+    }
+
+    /// Gives the turns. It never returns, and must be a task of the connections' runtime.
+    pub(crate) async fn dispatch_turns(&self, responses: &LowPriorityQueue) {
+        let worker_count = Handle::current().metrics().num_workers();
+        loop {
+            let turn_count = worker_count.max(responses.count_turns() / RESPONSES_PER_HANDSHAKE);
+            match (0..turn_count).take_while(|_| self.give_turn()).count() {
+                0 => self.added.notified().await,
+                _ => yield_now().await,
+            }
+        }
+    }
+
+    async fn wait_in_queue(&self) {
+        let (sender, receiver) = oneshot::channel();
+        let id = {
+            let waiters = &mut *self.waiters.lock();
+            waiters.next_id += 1;
+            (waiters.by_id).insert(waiters.next_id, (Instant::now(), sender));
+            waiters.next_id
+        };
+        let _guard = scopeguard::guard((), |()| drop(self.waiters.lock().by_id.remove(&id)));
+        self.added.notify_one();
+        let _sender_is_dropped = receiver.await;
+    }
+
+    /// Returns `false` if no connection waits.
+    fn give_turn(&self) -> bool {
+        let waiters = &mut self.waiters.lock().by_id;
+        let is_standing =
+            (waiters.values().next()).is_some_and(|(since, _)| since.elapsed() > MAX_ORDERED_WAIT);
+        match is_standing {
+            true => waiters.pop_last().is_some(),
+            false => waiters.pop_first().is_some(),
+        }
+    }
+}
+
+/// Resolves when the peer has closed `socket`, even behind unread bytes.
+async fn wait_for_close(socket: &TcpStream) {
+    // No socket is registered for priority events, and every interest in reading includes the close.
+    #[cfg(target_os = "linux")]
+    let _fails_at_shutdown = socket.ready(tokio::io::Interest::PRIORITY).await;
+    #[cfg(not(target_os = "linux"))]
+    std::future::pending::<&TcpStream>().await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::future::join_all;
+    use futures::{FutureExt, poll};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pass_has_one_turn_and_a_standing_queue_serves_the_newest_first() {
+        for (wait, expected_order) in [
+            (MAX_ORDERED_WAIT, [0, 1, 2]),
+            (2 * MAX_ORDERED_WAIT, [2, 1, 0]),
+        ] {
+            let (queue, order) = (HandshakeQueue::default(), RefCell::new(Vec::new()));
+            let wait_for_turn = async |index| {
+                queue.wait_in_queue().await;
+                order.borrow_mut().push(index);
+            };
+            let mut waiting = join_all((0..3).map(wait_for_turn));
+            assert!(poll!(&mut waiting).is_pending());
+            advance(wait).await;
+            let responses = LowPriorityQueue::new();
+            let mut dispatching = Box::pin(queue.dispatch_turns(&responses));
+            for pass_count in 1..=3 {
+                assert!(poll!(&mut dispatching).is_pending());
+                assert_eq!(poll!(&mut waiting).is_ready(), pass_count == 3);
+                assert_eq!(*order.borrow(), expected_order[..pass_count]);
+            }
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_peer_that_closes_leaves_the_queue_without_a_turn() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connecting = TcpStream::connect(listener.local_addr().unwrap());
+        let (mut peer, (socket, _)) = tokio::try_join!(connecting, listener.accept()).unwrap();
+        peer.write_all(b"hello").await.unwrap();
+        socket.peek(&mut [0]).await.unwrap();
+        let queue = HandshakeQueue::default();
+        let mut waiting = queue.wait_for_turn(&socket).boxed();
+        assert!(poll!(&mut waiting).is_pending());
+        drop(peer);
+        assert!(waiting.await.is_err());
+        assert!(!queue.give_turn());
+    }
+}
