@@ -17,8 +17,14 @@ use onesum_quorum::testing::create_task;
 const NORM_BOUND: u64 = 1 << 38;
 
 /// Filling the device tables needs up to 1,000,000 members, so the test leaves memory for them
-/// instead: 2.9 MB beside two rounds' sums, and 3.6 MB while a table grows.
-const RESERVED_BYTES: u64 = 6_500_000;
+/// instead: 3.6 MB while a table grows, besides the tables that fit the accumulators' budget.
+const GROWTH_BYTES: u64 = 3_600_000;
+
+/// For a task whose tables stay small.
+const MIN_RESERVED_BYTES: u64 = 6_500_000;
+
+/// Two full tables fit beside two rounds' sums.
+const FULL_TABLE_BYTES: u64 = 4_450_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn largest_task_fits_the_cap_while_feeders_reset_each_other() {
@@ -36,14 +42,14 @@ async fn largest_task_fits_the_cap_while_feeders_reset_each_other() {
     };
     let feeders = join_all((0..2 * MAX_WORKER_COUNT).map(run_feeder));
     tokio::join!(feeders, load.run_everything(3));
-    assert_peak_fits(&cluster);
+    assert_peak_fits(&cluster, 2 * FULL_TABLE_BYTES + GROWTH_BYTES);
 }
 
-fn assert_peak_fits(cluster: &Cluster) {
+fn assert_peak_fits(cluster: &Cluster, reserved_bytes: u64) {
     let peak_bytes = cluster.read_process_status(0).vmpeak.unwrap() << 10;
     println!("{peak_bytes} bytes of address space");
     assert!(
-        peak_bytes <= ENCLAVE_MEMORY_CAP_BYTES - RESERVED_BYTES,
+        peak_bytes <= ENCLAVE_MEMORY_CAP_BYTES - reserved_bytes,
         "{peak_bytes}"
     );
 }
@@ -101,5 +107,5 @@ async fn large_claims_fit_the_cap_beside_the_most_tasks_and_a_long_chain() {
     let load = Load::prepare(&cluster).await;
     load.release_first_round().await;
     load.run_everything(1).await;
-    assert_peak_fits(&cluster);
+    assert_peak_fits(&cluster, MIN_RESERVED_BYTES);
 }

@@ -1,12 +1,13 @@
 //! The log's commands. The next state is a function of the state and the command alone.
 
-use std::slice;
+use std::{io, slice};
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    ChainError, Descriptor, Digest, Hashable, LinkKind, LinkProposal, Outcome, PolicyError,
-    Release, RequiredSigners, Roster, RosterError, RoundNumber, Signed, SignedPolicy, TaskId,
-    TaskRequest, Version, Vote, VoteError,
+    ChainError, Descriptor, Digest, Hashable, LinkKind, LinkProposal, MAX_TASK_COUNT, Outcome,
+    PolicyError, Release, RequiredSigners, Roster, RosterError, RoundNumber, Signed, SignedPolicy,
+    TaskId, TaskRequest, Version, Vote, VoteError,
 };
 
 use crate::offer::apply_offers;
@@ -51,6 +52,40 @@ pub enum Command {
     },
     /// Removes a retired task that has no round left, with its last outcome's certificate.
     DeleteTask(TaskId),
+    /// Applies two or more releases and outcomes in order, or none of them. Their task ids ascend strictly.
+    Group(#[borsh(deserialize_with = "read_group")] Vec<Command>),
+}
+
+/// Refuses all but releases and outcomes before it decodes them, so that no input makes the decoder recurse.
+fn read_group(reader: &mut impl io::Read) -> io::Result<Vec<Command>> {
+    let command_count = u32::deserialize_reader(reader)?;
+    if command_count as usize > MAX_TASK_COUNT {
+        return Err(io::Error::other(CommandError::InvalidGroup));
+    }
+    let read_command = |_| match u8::deserialize_reader(reader)? {
+        tag @ (0 | 1) => Command::deserialize_variant(reader, tag),
+        _ => Err(io::Error::other(CommandError::InvalidGroup)),
+    };
+    (0..command_count).map(read_command).collect()
+}
+
+impl Command {
+    /// Returns the commands of a group, and otherwise this one.
+    pub fn list_parts(&self) -> &[Self] {
+        match self {
+            Self::Group(commands) => commands,
+            _ => slice::from_ref(self),
+        }
+    }
+
+    /// Returns the task of a release or an outcome.
+    pub fn find_round_task(&self) -> Option<TaskId> {
+        match self {
+            Self::Release { task_id, .. } => Some(*task_id),
+            Self::Outcome { outcome, .. } => Some(outcome.descriptor.task_id()),
+            _ => None,
+        }
+    }
 }
 
 impl Hashable for Command {
@@ -131,7 +166,37 @@ impl VerifiedState {
     pub fn apply_command(&self, command: &Command) -> Result<Successor, CommandError> {
         let mut next = self.state().clone();
         next.log_index = next.log_index.saturating_add(1);
-        let statement = match *command {
+        if let Command::Group(commands) = command {
+            let task_ids: Option<Vec<_>> = commands.iter().map(Command::find_round_task).collect();
+            (task_ids.filter(|ids| ids.len() > 1 && ids.is_sorted_by(|left, right| left < right)))
+                .ok_or(CommandError::InvalidGroup)?;
+        }
+        let mut statements = Vec::new();
+        for part in command.list_parts() {
+            statements.extend(self.apply_part(&mut next, part)?);
+        }
+        let voting_keys = &self.state().roster.authorities.voting_keys;
+        let mut outcomes = self.certified().outcomes.clone();
+        outcomes.retain(|task_id, _| next.tasks.contains_key(task_id));
+        Ok(Successor {
+            state: next,
+            statements,
+            signers: RequiredSigners {
+                keys: voting_keys.iter().copied().map(Some).collect(),
+                count: self.replica_set().quorum_size(),
+            },
+            outcomes,
+            links: self.certified().links.clone(),
+        })
+    }
+
+    fn apply_part(
+        &self,
+        next: &mut LogState,
+        command: &Command,
+    ) -> Result<Option<NewStatement>, CommandError> {
+        Ok(match *command {
+            Command::Group(_) => return Err(CommandError::InvalidGroup),
             Command::Release {
                 task_id,
                 round,
@@ -149,7 +214,7 @@ impl VerifiedState {
             Command::Outcome {
                 ref outcome,
                 ref seed_shares,
-            } => Some(self.apply_outcome(&mut next, outcome, seed_shares)?),
+            } => Some(self.apply_outcome(next, outcome, seed_shares)?),
             Command::Join(ref offer) => {
                 let (offers, indexes) = (slice::from_ref(&**offer), [offer.replica_index()]);
                 next.ballot_keys = apply_offers(
@@ -157,7 +222,7 @@ impl VerifiedState {
                     &indexes,
                     self.digest(),
                     &next.roster,
-                    next.ballot_keys,
+                    next.ballot_keys.clone(),
                 )?;
                 next.epoch = next.epoch.saturating_add(1);
                 None
@@ -166,14 +231,14 @@ impl VerifiedState {
                 ref request,
                 ref seed_shares,
             } => {
-                self.apply_task_request(&mut next, request, seed_shares)?;
+                self.apply_task_request(next, request, seed_shares)?;
                 None
             }
             Command::DeleteTask(task_id) => {
                 next.delete_task(task_id)?;
                 None
             }
-            Command::ChangeRoster(ref change) => Some(self.apply_roster(&mut next, change)?),
+            Command::ChangeRoster(ref change) => Some(self.apply_roster(next, change)?),
             Command::SetPolicy(ref signed) => {
                 let version = next.policy.as_ref().map_or(0, |held| held.policy.version);
                 if signed.policy.link_digest != next.link_digest || signed.policy.version <= version
@@ -184,19 +249,6 @@ impl VerifiedState {
                 next.policy = Some(SignedPolicy::clone(signed));
                 None
             }
-        };
-        let voting_keys = &self.state().roster.authorities.voting_keys;
-        let mut outcomes = self.certified().outcomes.clone();
-        outcomes.retain(|task_id, _| next.tasks.contains_key(task_id));
-        Ok(Successor {
-            state: next,
-            statement,
-            signers: RequiredSigners {
-                keys: voting_keys.iter().copied().map(Some).collect(),
-                count: self.replica_set().quorum_size(),
-            },
-            outcomes,
-            links: self.certified().links.clone(),
         })
     }
 
@@ -301,4 +353,8 @@ pub enum CommandError {
     InvalidPolicy(#[from] PolicyError),
     #[error(transparent)]
     InvalidTaskChange(#[from] TaskChangeError),
+    #[error(
+        "a group must have 2 to {MAX_TASK_COUNT} releases and outcomes, by strictly ascending task_id"
+    )]
+    InvalidGroup,
 }

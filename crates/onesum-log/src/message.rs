@@ -64,7 +64,7 @@ pub enum Request {
 impl Document for Request {
     const NAME: &'static str = "log request";
     const MAGIC: [u8; 4] = *b"1LRQ";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// The answer to a [`Request`].
@@ -74,7 +74,7 @@ pub struct Response(pub Result<Reply, Refusal>);
 impl Document for Response {
     const NAME: &'static str = "log response";
     const MAGIC: [u8; 4] = *b"1LRP";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// The result of a request that succeeded.

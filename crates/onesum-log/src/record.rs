@@ -2,7 +2,7 @@
 //! loses a vote also loses the key with which it could contradict that vote.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DecodeError, Digest, Document, SigningKey};
+use onesum_protocol::{DecodeError, Digest, Document, SigningKey, decode_current};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{Acceptor, CertifiedState, ReplicaConfig, StateError, VerifiedState};
@@ -44,7 +44,19 @@ struct BallotSeed([u8; 32]);
 impl Document for StoredRecord {
     const NAME: &'static str = "log record";
     const MAGIC: [u8; 4] = *b"1LRC";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
+
+    /// Version 2 has the same layout, without [`crate::Command::Group`].
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match decode_current(bytes) {
+            Err(DecodeError::UnsupportedVersion { version: 2, .. }) => {
+                let mut current = Zeroizing::new(bytes.to_vec());
+                current[Self::MAGIC.len()] = Self::VERSION;
+                decode_current(&current)
+            }
+            result => result,
+        }
+    }
 }
 
 impl Record {
@@ -129,9 +141,9 @@ mod tests {
         assert_eq!(
             fingerprints,
             [
-                "log record 2: 50c0bbfd",
-                "log request 2: f8828b25",
-                "log response 2: e22df8fc",
+                "log record 3: 695ca18b",
+                "log request 3: f5b0154a",
+                "log response 3: 9f52cf44",
                 "certified log state 2: 9b8ede2c"
             ]
         );

@@ -245,10 +245,10 @@ impl RecoveryRequest {
         state.describe_rounds(state.link_digest);
         Ok(Successor {
             state,
-            statement: Some(NewStatement::Link {
+            statements: vec![NewStatement::Link {
                 link,
                 owner_votes: self.owner_votes.clone(),
-            }),
+            }],
             signers,
             outcomes,
             links: chain.links().to_vec(),

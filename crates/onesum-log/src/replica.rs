@@ -10,9 +10,9 @@ use zeroize::Zeroizing;
 
 use crate::record::{Record, SignedRecovery};
 use crate::{
-    Acceptor, Ballot, CertifiedState, Command, CommandError, Confirmation, Lock, Offer, Proposal,
-    RecordError, RecoveryBase, RecoveryError, RecoveryRequest, Refusal, Reply, Request, Response,
-    SeedShare, VerifiedState,
+    Acceptor, Ballot, CertifiedState, Command, CommandError, Confirmation, Lock, LogState, Offer,
+    Proposal, RecordError, RecoveryBase, RecoveryError, RecoveryRequest, Refusal, Reply, Request,
+    Response, SeedShare, VerifiedState,
 };
 
 /// What a replica needs from the enclave around it.
@@ -460,8 +460,15 @@ fn validate_command(
     host: &impl Host,
 ) -> Result<(), Refusal> {
     held.apply_command(command)?;
-    let state = held.state();
+    check_with_host(held.state(), command, host)
+}
+
+/// A group has one command for each of its tasks, so `state` is what each would see if it were decided alone.
+fn check_with_host(state: &LogState, command: &Command, host: &impl Host) -> Result<(), Refusal> {
     match command {
+        Command::Group(commands) => {
+            (commands.iter()).try_for_each(|command| check_with_host(state, command, host))
+        }
         Command::Release {
             task_id,
             round,

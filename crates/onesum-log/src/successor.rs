@@ -14,7 +14,7 @@ use crate::{CertifiedState, LogState};
 #[derive(Clone, Debug)]
 pub struct Successor {
     pub(crate) state: LogState,
-    pub(crate) statement: Option<NewStatement>,
+    pub(crate) statements: Vec<NewStatement>,
     pub(crate) signers: RequiredSigners,
     /// The certificates of the previous state.
     pub(crate) outcomes: BTreeMap<TaskId, Certificate<Outcome>>,
@@ -29,19 +29,19 @@ pub(crate) enum NewStatement {
 }
 
 /// One replica's signatures on a [`Successor`], by its voting key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateVote {
     /// The vote on the state.
     pub state_vote: Vote,
-    /// The signature on the new outcome or link.
-    pub statement_signature: Option<Signature>,
+    /// The signature on the new link, or on each new outcome in the command's order.
+    pub statement_signatures: Vec<Signature>,
 }
 
 impl StateVote {
-    fn to_statement_vote(self) -> Option<Vote> {
+    fn to_statement_vote(&self, index: usize) -> Option<Vote> {
         Some(Vote {
             signer_index: self.state_vote.signer_index,
-            signature: self.statement_signature?,
+            signature: *self.statement_signatures.get(index)?,
         })
     }
 }
@@ -52,31 +52,34 @@ impl Successor {
         &self.state
     }
 
-    /// Signs the state and any new outcome or link as `replica_index`.
+    /// Signs the state and each new outcome or link as `replica_index`.
     pub fn sign(&self, replica_index: u8, voting_key: &SigningKey) -> StateVote {
         StateVote {
             state_vote: Vote::sign(&self.state, replica_index, voting_key),
-            statement_signature: self.statement.as_ref().map(|statement| match statement {
-                NewStatement::Outcome(outcome) => voting_key.sign(&self.link_outcome(outcome)),
-                NewStatement::Link { link, .. } => voting_key.sign(link),
-            }),
+            statement_signatures: Vec::from_iter(self.statements.iter().map(|statement| {
+                match statement {
+                    NewStatement::Outcome(outcome) => voting_key.sign(&self.link_outcome(outcome)),
+                    NewStatement::Link { link, .. } => voting_key.sign(link),
+                }
+            })),
         }
     }
 
     /// Whether `vote` has every signature that [`Self::sign`] makes, by a key that counts.
     pub fn is_valid_vote(&self, vote: &StateVote) -> bool {
         let keys = &self.signers.keys;
-        vote.state_vote.verify(&self.state, keys).is_ok()
-            && match (&self.statement, vote.to_statement_vote()) {
-                (None, None) => true,
-                (Some(NewStatement::Outcome(outcome)), Some(vote)) => {
-                    vote.verify(&self.link_outcome(outcome), keys).is_ok()
-                }
-                (Some(NewStatement::Link { link, .. }), Some(vote)) => {
-                    vote.verify(link, keys).is_ok()
-                }
-                _ => false,
-            }
+        let is_signed = |(index, statement): (usize, &NewStatement)| {
+            vote.to_statement_vote(index)
+                .is_some_and(|vote| match statement {
+                    NewStatement::Outcome(outcome) => {
+                        vote.verify(&self.link_outcome(outcome), keys).is_ok()
+                    }
+                    NewStatement::Link { link, .. } => vote.verify(link, keys).is_ok(),
+                })
+        };
+        vote.statement_signatures.len() == self.statements.len()
+            && vote.state_vote.verify(&self.state, keys).is_ok()
+            && self.statements.iter().enumerate().all(is_signed)
     }
 
     /// Builds the certified state from valid `votes`, if enough distinct replicas cast them.
@@ -85,23 +88,24 @@ impl Successor {
         votes.sort_by_key(|vote| vote.state_vote.signer_index);
         votes.dedup_by_key(|vote| vote.state_vote.signer_index);
         let votes = votes.get(..self.signers.count)?;
-        let statement_votes = (votes.iter()).filter_map(|vote| vote.to_statement_vote());
         let (mut outcomes, mut links) = (self.outcomes.clone(), self.links.clone());
-        match self.statement.clone() {
-            None => {}
-            Some(NewStatement::Outcome(statement)) => {
-                let certificate = Certificate {
-                    statement,
-                    link_digest: self.state.link_digest,
-                    votes: statement_votes.collect(),
-                };
-                outcomes.insert(statement.descriptor.task_id(), certificate);
+        for (index, statement) in self.statements.iter().cloned().enumerate() {
+            let statement_votes = (votes.iter()).filter_map(|vote| vote.to_statement_vote(index));
+            match statement {
+                NewStatement::Outcome(statement) => {
+                    let certificate = Certificate {
+                        statement,
+                        link_digest: self.state.link_digest,
+                        votes: statement_votes.collect(),
+                    };
+                    outcomes.insert(statement.descriptor.task_id(), certificate);
+                }
+                NewStatement::Link { link, owner_votes } => links.push(SignedLink {
+                    link,
+                    owner_votes,
+                    replica_votes: statement_votes.collect(),
+                }),
             }
-            Some(NewStatement::Link { link, owner_votes }) => links.push(SignedLink {
-                link,
-                owner_votes,
-                replica_votes: statement_votes.collect(),
-            }),
         }
         Some(CertifiedState {
             state: self.state.clone(),

@@ -247,6 +247,8 @@ impl Quorum {
             }
             result = result.and(round_result);
             if let Err(ReplicaError::Link(_)) = result {
+                // The next attempt then starts with an empty append, and loads no batch for a dead replica.
+                (self.lock_observations(replica_index).progress).remove(&round.round);
                 break;
             }
         }

@@ -21,6 +21,7 @@ mod catch_up;
 mod certification;
 mod confirmation;
 mod connection;
+mod decision_queue;
 mod error;
 mod feed;
 mod forwarding;

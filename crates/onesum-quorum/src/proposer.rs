@@ -99,15 +99,36 @@ impl Quorum {
         command: Command,
         closed_round: Option<&ClosedRound<'_>>,
     ) -> Result<VerifiedState, QuorumError> {
+        let waiting = (self.0.decision_lock).add_command(self, &state, command);
         let mut last_decided = self.lock_decisions().await;
         // Other tasks' commands may have been decided meanwhile. Most leave this one valid.
         let is_later = |last: &VerifiedState| {
             last.state().is_later_than(state.state()) && self.keep_state(last.clone()).is_ok()
         };
         let state = match last_decided.clone().filter(is_later) {
-            Some(last) if last.apply_command(&command).is_err() => return Ok(last),
+            Some(last) if last.apply_command(&waiting.command).is_err() => return Ok(last),
             last => last.unwrap_or(state),
         };
+        if let Some(group) = self.0.decision_lock.build_group(&state, &waiting) {
+            match (self.run_proposer(state.clone(), group.to_command(), None)).await {
+                Ok(decided) => return Ok(last_decided.insert(decided).clone()),
+                Err(error) => {
+                    tracing::debug!(%error, "a group of commands failed; proposing each alone");
+                    group.ungroup_commands();
+                }
+            }
+        }
+        let decision = self.run_proposer(state, waiting.command.clone(), closed_round);
+        Ok(last_decided.insert(decision.await?).clone())
+    }
+
+    /// Like [`Self::decide_command`], for the holder of the decision lock.
+    async fn run_proposer(
+        &self,
+        state: VerifiedState,
+        command: Command,
+        closed_round: Option<&ClosedRound<'_>>,
+    ) -> Result<VerifiedState, QuorumError> {
         let spare_count = state.replica_set().spare_count();
         let mut proposer = Proposer::new(state, command);
         let unconfirmed_voters = &UnconfirmedVoters::new(self.quorum_size() - self.peer_count());
@@ -121,7 +142,7 @@ impl Quorum {
                     // This fails only if the caller has bound the client to another history.
                     (self.keep_state(decision.state.clone()))
                         .map_err(|_| QuorumError::Contended)?;
-                    return Ok(last_decided.insert(decision.state).clone());
+                    return Ok(decision.state);
                 }
                 Some(Err(_)) => break,
                 None => {}
@@ -199,7 +220,10 @@ impl Quorum {
 
     /// Waiting behind other tasks' decisions counts as progress, or other nodes would repeat the caller's work.
     async fn lock_decisions(&self) -> MutexGuard<'_, Option<VerifiedState>> {
-        let (mut lock, mut states) = (pin!(self.0.decision_lock.lock()), self.subscribe_state());
+        let (mut lock, mut states) = (
+            pin!(self.0.decision_lock.last_decided.lock()),
+            self.subscribe_state(),
+        );
         loop {
             tokio::select! {
                 biased;
@@ -296,16 +320,12 @@ impl Quorum {
     }
 }
 
-/// Returns the task for whose release or outcome `request` asks a vote.
+/// Returns the first task for whose release or outcome `request` asks a vote. A replica checks the others with it.
 fn find_decided_task(request: &log::Request) -> Option<TaskId> {
     let log::Request::CastVote { command, .. } = request else {
         return None;
     };
-    match command {
-        Command::Release { task_id, .. } => Some(*task_id),
-        Command::Outcome { outcome, .. } => Some(outcome.descriptor.task_id()),
-        _ => None,
-    }
+    command.list_parts().first()?.find_round_task()
 }
 
 fn is_conflict(error: &ReplicaError) -> bool {

@@ -15,6 +15,7 @@ use url::Url;
 use crate::balancer::Balancer;
 use crate::batches::BatchCache;
 use crate::connection::{Connection, Observations};
+use crate::decision_queue::DecisionQueue;
 use crate::outcome::SeedShares;
 use crate::{HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
 
@@ -35,7 +36,7 @@ pub(crate) struct Shared {
     /// By replica index.
     pub connections: Vec<Connection>,
     /// Held during a decision, so that the commands of the clients of [`Quorum::with_trust`] do not
-    /// compete. It has the last state that one of them decided.
+    /// compete.
     pub decision_lock: DecisionLock,
     /// This client and those of [`Quorum::add_task`].
     pub task_clients: TaskClients,
@@ -47,7 +48,7 @@ pub(crate) struct Shared {
 
 type TaskClients = Arc<Mutex<Vec<Weak<Shared>>>>;
 
-type DecisionLock = Arc<tokio::sync::Mutex<Option<VerifiedState>>>;
+type DecisionLock = Arc<DecisionQueue>;
 
 impl Quorum {
     /// Addresses the launchers at `urls`, by replica index. It reads `tls` but connects lazily.

@@ -1,12 +1,15 @@
 //! Decides which set a round releases, and collects the replicas' sums of that set's seeds.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::{join_all, pending};
 use onesum_crypto::{ReplicaSum, RowSums};
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::{Command, VerifiedState};
 use onesum_protocol::{Release, Round};
 use onesum_runtime::{run_blocking, unwrap_joined};
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 use crate::feed::ClosedRound;
@@ -81,8 +84,13 @@ impl Quorum {
         source: Arc<dyn BatchSource>,
     ) -> Result<ReleasedSums, QuorumError> {
         let closed_round = &ClosedRound::new(round.number(), members, &*source);
-        let plan_step = |state| self.plan_release(state, round, closed_round);
-        let (release, state) = self.advance_log(Some(closed_round), plan_step).await?;
+        let described = &OnceCell::new();
+        let plan_step = |state| self.plan_release(state, round, closed_round, described);
+        let (release, state) = tokio::select! {
+            biased;
+            never = self.feed_all_replicas(round, closed_round) => match never {},
+            result = self.advance_log(Some(closed_round), plan_step) => result?,
+        };
 
         let (quorum, number) = (self.clone(), round.number());
         // The outcome needs these, and finds them if they arrive in time.
@@ -114,11 +122,21 @@ impl Quorum {
         })
     }
 
+    /// Goes on after a quorum has the members, so that the releases of many tasks have one quorum in common.
+    async fn feed_all_replicas(&self, round: &Round, closed_round: &ClosedRound<'_>) -> Infallible {
+        if (self.get_state()).is_some_and(|state| state.state().tasks.len() > 1) {
+            let feed_replica = |index| self.feed_when_memory_is_free(index, closed_round, None);
+            let _vote_reports_failure = join_all((0..round.seed_count()).map(feed_replica)).await;
+        }
+        pending().await
+    }
+
     async fn plan_release(
         &self,
         state: VerifiedState,
         round: &Round,
         closed_round: &ClosedRound<'_>,
+        described: &OnceCell<Release>,
     ) -> Result<Step<(Release, VerifiedState)>, QuorumError> {
         let (task_id, number, members) = (self.0.task_id, round.number(), closed_round.set);
         let is_requested = |release: &Release| {
@@ -145,7 +163,11 @@ impl Quorum {
         let indexes = self
             .list_replicas()
             .filter(|&index| index < round.seed_count());
-        let (release, _) = gather_matching(indexes.clone(), PAIR_SIZE, describe_release).await?;
+        let gather_release = || async {
+            let replies = gather_matching(indexes.clone(), PAIR_SIZE, describe_release).await;
+            replies.map(|(release, _)| release)
+        };
+        let release = *described.get_or_try_init(gather_release).await?;
         if state.state().tasks.len() > 1 {
             // A voter that is fed during the decision would delay those of all other tasks.
             let feed_replica = |index| self.feed_when_memory_is_free(index, closed_round, None);

@@ -200,7 +200,8 @@ impl ReplicaHost {
         let delays: &[_] = match &request {
             Request::DescribeRelease { .. } => &[HostFault::DelayedRelease],
             Request::Log(log::Request::SignState(confirmation))
-                if matches!(confirmation.proposal.command, Command::Outcome { .. }) =>
+                if (confirmation.proposal.command.list_parts().iter())
+                    .any(|command| matches!(command, Command::Outcome { .. })) =>
             {
                 &[HostFault::DelayedOutcome]
             }

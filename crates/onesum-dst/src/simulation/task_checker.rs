@@ -51,12 +51,16 @@ impl TaskChecker {
             Event::Replica(exchange) => {
                 if let Request::Log(log::Request::SignState(confirmation)) = exchange.request
                     && let Reply::Log(log::Response(Ok(_))) = exchange.reply
-                    && let Command::Outcome { outcome, .. } = &confirmation.proposal.command
                 {
-                    let key = (outcome.descriptor.task_id(), outcome.round());
-                    let earlier = self.outcomes.insert(key, **outcome);
-                    if earlier.is_some_and(|earlier| earlier.digest() != outcome.digest()) {
-                        self.report_round(key, "its outcome was decided twice");
+                    for command in confirmation.proposal.command.list_parts() {
+                        let Command::Outcome { outcome, .. } = command else {
+                            continue;
+                        };
+                        let key = (outcome.descriptor.task_id(), outcome.round());
+                        let earlier = self.outcomes.insert(key, **outcome);
+                        if earlier.is_some_and(|earlier| earlier.digest() != outcome.digest()) {
+                            self.report_round(key, "its outcome was decided twice");
+                        }
                     }
                 }
             }

@@ -7,7 +7,7 @@ mod status;
 mod watermark;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_log::RecoveryBase;
+use onesum_log::{Command, RecoveryBase};
 use onesum_protocol::{
     BatchReply, BatchView, Descriptor, Digest, Document, MAX_BATCH_SIZE, MemberSet, MemberView,
     ModelDigest, PublicKey, Release, ReleasedKey, RoundKey, RoundNumber, Signed, Task, TaskId,
@@ -79,6 +79,19 @@ pub struct Call {
     pub confirmed_task: Option<TaskId>,
     /// The request.
     pub request: Request,
+}
+
+impl Call {
+    /// Lists `confirmed_task`, and with it every task of a group for which the call asks a vote.
+    pub(crate) fn list_confirmed_tasks(&self) -> impl Iterator<Item = TaskId> {
+        let commands = match (&self.request, self.confirmed_task) {
+            (Request::Log(onesum_log::Request::CastVote { command, .. }), Some(_)) => {
+                command.list_parts()
+            }
+            _ => &[],
+        };
+        (commands.iter().filter_map(Command::find_round_task)).chain(self.confirmed_task)
+    }
 }
 
 impl Document for Call {

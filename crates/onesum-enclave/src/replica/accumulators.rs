@@ -15,7 +15,7 @@ use crate::message::Refusal;
 use crate::workers::lock_mutex;
 
 /// The memory of all accumulators, if the largest counts twice: larger accumulators come with larger
-/// jobs. Any single one is allowed, and takes at most 9.1 MB. See `journal/enclave-memory.md`.
+/// jobs. Any single one is allowed, and takes at most 5.5 MB. See `journal/enclave-memory.md`.
 const MAX_WEIGHTED_BYTES: usize = 18_000_000;
 
 /// What a new open round leaves free, for closed rounds and growing tables, if there are this many others.

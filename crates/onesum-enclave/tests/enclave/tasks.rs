@@ -1,9 +1,11 @@
 //! What keeps the tasks of one replica apart.
 
-use onesum_enclave::message::{Refusal, Reply, Request, Watermark};
+use onesum_enclave::message::{Call, Refusal, Reply, Request, Watermark};
 use onesum_log::Command;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MemberSet, Signed, TaskRequest};
+use onesum_protocol::{
+    DESCRIPTOR_LOOKAHEAD, Document, MemberSet, ModelDigest, Release, Signed, TaskRequest,
+};
 
 use crate::common::*;
 
@@ -145,4 +147,61 @@ fn deleted_task_leaves_nothing_in_the_sealed_state() {
     );
     let status = second.replicas[0].restart().get_status();
     assert!(status.tasks.keys().eq([&FOUR.task_id()]) && status.ledger_marks.is_empty());
+}
+
+#[test]
+fn a_vote_for_a_group_needs_the_entries_and_the_confirmation_of_every_task() {
+    let deployments = start_two_tasks();
+    let mut task_ids = deployments.each_ref().map(Deployment::task_id);
+    task_ids.sort();
+    let state = deployments[0].state();
+    let cast_vote = |replica: &mut TestReplica, last_release| {
+        let releases = task_ids.into_iter().zip([None, last_release]);
+        let commands = releases.map(|(task_id, release)| Command::Release {
+            task_id,
+            round: ROUND,
+            release,
+        });
+        let call = Call {
+            deployment_id: FOUR.task_id().0,
+            replica_index: None,
+            confirmed_task: Some(task_ids[0]),
+            request: Request::Log(onesum_log::Request::CastVote {
+                state_digest: state.digest(),
+                ballot: Default::default(),
+                command: Command::Group(commands.collect()),
+                lock: None,
+            }),
+        };
+        Reply::from_bytes(&replica.0.handle_frame(&call.to_bytes())).unwrap()
+    };
+    let mut replica = deployments[0].replicas[0].reboot();
+    for task_id in task_ids {
+        assert_eq!(
+            cast_vote(&mut replica, None),
+            Reply::Refused(Refusal::Unconfirmed)
+        );
+        let unconfirmed_start = replica.get_status().tasks[&task_id]
+            .unconfirmed_start
+            .unwrap();
+        replica.handle_request(&Request::ConfirmState {
+            task_id,
+            unconfirmed_start,
+        });
+    }
+    let release = Release {
+        descriptor: *state.state().find_descriptor(task_ids[1], ROUND).unwrap(),
+        members: MemberSet {
+            count: 1_000,
+            ..Default::default()
+        },
+        model_digest: ModelDigest::NONE,
+        row_sums_digest: Default::default(),
+    };
+    let refusal = Refusal::NeedEntries(MemberSet::default());
+    assert_eq!(
+        cast_vote(&mut replica, Some(release)),
+        Reply::Refused(refusal)
+    );
+    assert!(is_accepted(&cast_vote(&mut replica, None)));
 }

@@ -305,3 +305,91 @@ fn a_round_that_releases_nothing_can_only_be_aborted() {
     );
     cluster.decide(&state, abort);
 }
+
+fn build_group(mut commands: [Command; 2]) -> Command {
+    commands.sort_by_key(Command::find_round_task);
+    Command::Group(commands.into())
+}
+
+#[test]
+fn a_group_has_the_effect_of_its_commands_in_order() {
+    let (mut cluster, mut state) = Cluster::start(6);
+    for has_releases in [false, true] {
+        let group = build_group([0, 1].map(|task_index| match has_releases {
+            false => build_release(&state, task_index, 0),
+            true => cluster.build_outcome(&state, task_index, 0),
+        }));
+        let expected = (group.list_parts().iter()).fold(state.clone(), |state, command| {
+            let certified = forge_certified_state(&state.apply_command(command).unwrap());
+            state.verify_later(&certified).unwrap()
+        });
+        let log_index = state.state().log_index + 1;
+        state = cluster.decide(&state, group);
+        let expected = LogState {
+            log_index,
+            ..expected.state().clone()
+        };
+        assert_eq!(*state.state(), expected);
+    }
+    assert_eq!(state.certified().outcomes.len(), 2);
+    VerifiedState::verify(&build_anchor(6), state.certified()).unwrap();
+}
+
+#[test]
+fn a_group_is_refused_if_the_log_or_the_host_refuses_any_command() {
+    let (mut cluster, genesis) = Cluster::start(4);
+    for task_index in [0, 1] {
+        let early_outcome = cluster.build_outcome(&genesis, task_index, 0);
+        let group = build_group([early_outcome, build_release(&genesis, 1 - task_index, 0)]);
+        let error = CommandError::ReleaseUndecided;
+        assert_eq!(cluster.propose(&genesis, group), Some(Err(error.into())));
+    }
+    let releases = [0, 1].map(|task_index| build_release(&genesis, task_index, 1));
+    let released = cluster.decide(&genesis, build_group(releases));
+    for unjustified_index in [0, 1] {
+        let group = build_group([0, 1].map(|task_index| {
+            cluster.build_outcome(
+                &released,
+                task_index,
+                (task_index != unjustified_index).into(),
+            )
+        }));
+        let refusal = Refusal::InvalidPayload("unjustified".to_owned());
+        assert_eq!(cluster.propose(&released, group), Some(Err(refusal)));
+    }
+}
+
+#[test]
+fn a_group_has_only_releases_and_outcomes_of_ascending_tasks() {
+    let (_, genesis) = Cluster::start(4);
+    let group = build_group([0, 1].map(|task_index| build_release(&genesis, task_index, 0)));
+    let decode_command = |command| borsh::from_slice::<Command>(&borsh::to_vec(&command).unwrap());
+    assert_eq!(decode_command(group.clone()).unwrap(), group);
+    let [first, second] = [0, 1].map(|index| group.list_parts()[index].clone());
+    let released = forge_certified_state(
+        &genesis
+            .apply_command(&build_release(&genesis, 0, 0))
+            .unwrap(),
+    );
+    let outcome =
+        build_next_abort_command(&genesis.verify_later(&released).unwrap(), get_task_id(0));
+    for (commands, is_decoded) in [
+        (vec![], true),
+        (vec![first.clone()], true),
+        (vec![second, first.clone()], true),
+        (vec![build_release(&genesis, 0, 0), outcome], true),
+        (vec![first.clone(); MAX_TASK_COUNT + 1], false),
+        (
+            vec![first.clone(), Command::DeleteTask(get_task_id(0))],
+            false,
+        ),
+        (vec![first, group.clone()], false),
+    ] {
+        let group = Command::Group(commands);
+        assert_eq!(
+            genesis.apply_command(&group).err(),
+            Some(CommandError::InvalidGroup)
+        );
+        assert_eq!(decode_command(group).is_ok(), is_decoded);
+    }
+}

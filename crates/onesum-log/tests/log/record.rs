@@ -96,6 +96,8 @@ fn a_known_history_has_a_known_encoding() {
     let join = Command::Join(cluster.get_process(2).offer_key(&state).unwrap().into());
     let request = build_vote_request(&state, 1, &join, Some(forge_proof(&state, 0, &join)));
     cluster.get_process(0).send(&request).unwrap();
+    // Version 2 differs only in this byte.
+    assert_eq!(std::mem::replace(&mut cluster.get_process(0).disk[4], 2), 3);
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
         "bf407e77fd38e797f72b93d4c099888733640dfb0d3823d00933a4151fdb5037"
@@ -123,4 +125,16 @@ fn no_changed_byte_reaches_an_adopted_state() {
         adoption_count += usize::from(is_adopted);
     }
     assert!(adoption_count <= (6 * 65usize).div_ceil(7) + 1);
+}
+
+#[test]
+fn a_record_of_version_2_keeps_its_lock() {
+    let (mut cluster, state) = Cluster::start(4);
+    let (process, command) = (cluster.get_process(1), build_release(&state, 0, 0));
+    let request = Request::HoldLock(forge_proof(&state, 1, &command));
+    process.send(&request).unwrap();
+    let reply = process.send(&build_adoption(&state));
+    process.disk[4] = 2;
+    process.restart(9);
+    assert_eq!(process.send(&build_adoption(&state)), reply);
 }

@@ -253,7 +253,14 @@ fn create_tasks(cluster: &mut Cluster, genesis: &VerifiedState) -> (VerifiedStat
         version: 2,
         ..build_spec("a.active")
     };
+    // Its release of task 0 competes with those that are proposed alone.
+    let mut group = vec![
+        build_release(&state, 0, 1),
+        build_next_abort_command(&state, task_id),
+    ];
+    group.sort_by_key(Command::find_round_task);
     let commands = vec![
+        Command::Group(group),
         build_creation(&state, build_spec("a.new")),
         build_task_change(TaskRequest::Reshape { task_id, spec }),
         build_retirement(task_id),

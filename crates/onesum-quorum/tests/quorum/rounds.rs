@@ -222,7 +222,7 @@ async fn corrupted_replies_of_one_replica_are_outvoted() {
             Reply::Release { release, .. } => release.row_sums_digest.0[0] ^= 1,
             Reply::Log(log::Response(Ok(log::Reply::Vote(vote)))) => vote.signature.0[0] ^= 1,
             Reply::Log(log::Response(Ok(log::Reply::StateVote(vote)))) => {
-                vote.statement_signature = None
+                vote.statement_signatures.clear()
             }
             Reply::Descriptor { round_key, .. } => {
                 round_key.as_mut().unwrap().statement.public_key[0] ^= 1

@@ -1,17 +1,19 @@
 //! Clients of tasks that a delegate has created.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::{CommandError, TaskChangeError};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    DESCRIPTOR_LOOKAHEAD, Digest, FIRST_TASK_NAME, Hashable, RoundNumber, TaskRequest, TaskSpec,
-    ValueType,
+    AbortReason, DESCRIPTOR_LOOKAHEAD, Digest, FIRST_TASK_NAME, Hashable, RoundNumber, TaskRequest,
+    TaskSpec, ValueType,
 };
 use onesum_quorum::testing::{TestReplicas, add_members, create_task};
 use onesum_quorum::{Quorum, QuorumError};
+use tokio::time::timeout;
 
 use crate::harness::*;
 
@@ -236,11 +238,7 @@ async fn open_round_without_memory_is_checked_once_and_fed_when_it_is_closed() {
     );
     assert_all_vote(&quorum).await;
     let (quorum, cohort) = fill_round(&quorum, &enclave.fixture, ROUND).await;
-    let _elapsed = tokio::time::timeout(
-        std::time::Duration::from_secs(60),
-        quorum.run_feeder(&*cohort.source),
-    )
-    .await;
+    let _elapsed = timeout(Duration::from_secs(60), quorum.run_feeder(&*cohort.source)).await;
     assert_eq!(counter.take_count(), 2 * 4);
     cohort.publish(&quorum, Digest::default()).await;
 }
@@ -256,4 +254,78 @@ async fn first_members_of_an_open_round_are_fed_beside_many_tasks() {
     feed_until_idle(&quorum, &source).await;
     let counts = [0, 1, 2, 3].map(|index| quorum.get_progress(index, ROUND).map(|set| set.count));
     assert_eq!(counts, [Some(3); 4]);
+}
+
+/// Returns a client for each of `task_count` new tasks, in the process of `quorum`.
+async fn add_tasks(
+    enclave: &TestReplicas,
+    quorum: &Quorum,
+    task_count: usize,
+) -> Vec<(Quorum, Fixture)> {
+    let mut clients = Vec::new();
+    for task_index in 0..task_count {
+        let fixture = create_task(quorum, &enclave.fixture, &task_index.to_string(), |_| {}).await;
+        clients.push((quorum.add_task(fixture.trust.clone()), fixture));
+    }
+    clients
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounds_that_close_together_take_few_decisions() {
+    let enclave = TestReplicas::new(1);
+    let quorum = connect_remotely(&enclave, Duration::from_millis(5)).await;
+    let clients = add_tasks(&enclave, &quorum, 30).await;
+    let get_log_index = || quorum.get_state().unwrap().state().log_index;
+    let first_index = get_log_index();
+    let abort_first_round = async |(quorum, _): &(Quorum, _)| {
+        abort_round(quorum, &fetch_round(quorum, ROUND).await).await
+    };
+    join_all(clients.iter().map(abort_first_round)).await;
+    let decision_count = get_log_index() - first_index;
+    assert!(decision_count <= 6, "{decision_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_command_does_not_block_the_others_of_its_group() {
+    let enclave = TestReplicas::new(1);
+    let quorum = connect_remotely(&enclave, Duration::from_millis(5)).await;
+    let clients = add_tasks(&enclave, &quorum, 6).await;
+    // The replicas refuse `TooFewMembers` for 1,000 members.
+    let propose_abort = async |((quorum, _), member_count): (&(Quorum, _), u32)| {
+        let round = fetch_round(quorum, ROUND).await;
+        let abort = build_abort(&round, AbortReason::TooFewMembers, member_count);
+        quorum.decide_outcome(&abort).await.is_ok()
+    };
+    let member_counts = [0, 0, 0, 1_000, 0, 0];
+    let results = join_all(clients.iter().zip(member_counts).map(propose_abort)).await;
+    assert_eq!(results, member_counts.map(|count| count == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_share_a_decision_and_survive_the_loss_of_accumulators() {
+    for is_restarted in [false, true] {
+        let enclave = TestReplicas::new(1);
+        let quorum = connect_remotely(&enclave, Duration::from_millis(5)).await;
+        let mut cohorts = Vec::new();
+        for (_, fixture) in add_tasks(&enclave, &quorum, 3).await {
+            let (client, cohort) = fill_round(&quorum, &fixture, ROUND).await;
+            let feed = client.run_feeder(&*cohort.source);
+            let _elapsed = timeout(Duration::from_secs(1), feed).await;
+            cohorts.push((client, cohort));
+        }
+        if is_restarted {
+            enclave.replicas[2..]
+                .iter()
+                .for_each(|replica| replica.restart());
+        }
+        let first_index = quorum.get_state().unwrap().state().log_index;
+        let opened = join_all(
+            cohorts
+                .iter()
+                .map(|(client, cohort)| cohort.open_sum(client, Digest::default())),
+        )
+        .await;
+        let log_index = quorum.fetch_state().await.unwrap().state().log_index;
+        assert!(opened.len() == 3 && (is_restarted || log_index == first_index + 2));
+    }
 }
