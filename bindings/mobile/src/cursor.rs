@@ -104,6 +104,9 @@ pub(crate) struct Cursor {
     /// The sends that got `unavailable`. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
     #[serde(default)]
     pub(crate) unavailable_count: u32,
+    /// The upload's [`GROUP_HEADER`](onesum_client::GROUP_HEADER).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) group_number: Option<u64>,
     /// The most bytes that can have been sent since the longest prefix grew.
     #[serde(default)]
     pub(crate) spent_bytes: u64,
@@ -175,6 +178,7 @@ impl Cursor {
             is_first_request: false,
             overload_count: 0,
             unavailable_count: 0,
+            group_number: None,
             spent_bytes: 0,
             last_send: None,
             is_admission_probe: false,

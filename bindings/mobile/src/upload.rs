@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use onesum_client::{
-    ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
-    WitnessStore, check_round_status, check_status, compute_send_budget, keep_receipt,
-    prepare_upload_with_threads,
+    ClientError, DeviceStore, GROUP_HEADER, ROUTE_HEADER, RequestError, TrainingToken, UploadGroup,
+    UploadStep, UploadTicket, WitnessStore, check_round_status, check_status, compute_send_budget,
+    keep_receipt, prepare_upload_with_threads,
 };
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{Digest, Document, Hashable, ModelDigest, Receipt, RoundNumber, Update};
@@ -272,6 +272,9 @@ impl Participant {
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         let mut cursor = self.create_upload_cursor(&upload.ticket);
         cursor.is_first_request = true;
+        // Only a load balancer follows the group. Another URL may be silent, and a phone's stack cannot hedge.
+        cursor.group_number = (round.0.upload_group_count)
+            .map(|count| UploadGroup::select(&self.trust.task, count, &upload.ticket).number);
         cursor.record_send(0..upload.body.len() as u64);
         self.request_upload(cursor, &upload.ticket, BODY_KIND, 0)
     }
@@ -485,7 +488,8 @@ impl Participant {
         let headers = ticket
             .build_headers(offset.unwrap_or(0))
             .into_iter()
-            .chain((route > 0).then(|| (ROUTE_HEADER, route.to_string())));
+            .chain((route > 0).then(|| (ROUTE_HEADER, route.to_string())))
+            .chain((cursor.group_number).map(|number| (GROUP_HEADER, number.to_string())));
         HttpRequest {
             idle_timeout: (offset.is_none() && cursor.is_at_prefix_holder)
                 .then_some(PREFIX_LOOKUP_TIMEOUT),

@@ -222,6 +222,7 @@ impl TaskRuntime {
             load_meter: self.node.load_meter.clone(),
             validation: self.validation.clone(),
             pending_verdicts: Arc::default(),
+            group_advisor: Default::default(),
             losses: self.losses.clone(),
             commit_queue: self.commit_queue.clone(),
             pacing: self.build_pacing(),

@@ -1,11 +1,12 @@
 //! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs`, `check.rs` and `trainer.rs` hold its operations.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use onesum_protocol::api::EPOCHS_PATH;
-use onesum_protocol::{Digest, Receipt, Trust, VerifiedOutcome, Witness};
+use onesum_protocol::{Digest, Receipt, RoundNumber, Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
 use onesum_tensors::Schema;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub struct Client {
     is_found_by_name: bool,
     pub(crate) schemas: Arc<Mutex<HashMap<Digest, Arc<Schema>>>>,
     pub(crate) aggregators: Aggregators,
+    /// The round and the `upload_group_count` of the latest open round, if it had one.
+    pub(crate) upload_groups: Arc<Mutex<Option<(RoundNumber, NonZeroU32)>>>,
     caches: Option<Aggregators>,
     /// Whether the last operation at the caches needed the aggregators, and those answered.
     have_caches_failed: Arc<AtomicBool>,
@@ -95,6 +98,7 @@ impl Client {
             caches: (!options.download_urls.is_empty())
                 .then(|| create(options.download_urls.clone(), download_transport))
                 .transpose()?,
+            upload_groups: Arc::default(),
             have_caches_failed: Arc::default(),
             latest_trust: LatestTrust::new(Arc::clone(&trust), transports.into()),
             file_trust: Arc::clone(&trust),
@@ -138,6 +142,7 @@ impl Client {
         Ok(Self {
             aggregators: self.aggregators.with_base_path(&base_path),
             caches: (self.caches.as_ref()).map(|caches| caches.with_base_path(&base_path)),
+            upload_groups: Arc::default(),
             latest_trust: self.latest_trust.for_task(Arc::clone(&trust)),
             trust,
             is_found_by_name,

@@ -15,7 +15,8 @@ use onesum_protocol::{
     Witness,
 };
 use onesum_runtime::run_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::bundle::compute_max_indexed_size;
 use crate::network::{Aggregators, Reply};
@@ -31,6 +32,12 @@ use crate::{
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
 /// but delay noticing a paused aggregator.
 const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
+
+/// With over two URLs, the two long polls of a wait end in turn, at this interval.
+const STAGGERED_POLL_INTERVAL: Duration = Duration::from_secs(4);
+
+/// If neither ends for this long, both aggregators may be lost, so the client asks the others.
+const MAX_POLL_SILENCE: Duration = Duration::from_millis(4_500);
 
 /// Bounds the request rate if an aggregator answers a long poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -315,15 +322,24 @@ impl Client {
     ) -> Result<VerifiedOutcome, ClientError> {
         let parse = |status, body: &[u8]| self.parse_outcome(witness, round, status, body);
         let path = &build_outcome_path(round);
-        let long_poll_path = &format!("{path}?wait_ms={}", LONG_POLL_WAIT.as_millis());
+        let has_spare_urls = aggregators.urls().len() > 2;
+        let (has_first_poll, replied) = (&AtomicBool::new(false), &Notify::new());
         let poll_until_final = |half: Aggregators| async move {
+            let mut interval_count = 1 + u32::from(has_first_poll.swap(true, Ordering::Relaxed));
             loop {
                 let (started_at, timeout) = (Instant::now(), half.options.retry_timeout);
-                match (half.poll(long_poll_path, LONG_POLL_WAIT, timeout, parse)).await? {
+                let wait = match has_spare_urls {
+                    true => STAGGERED_POLL_INTERVAL * std::mem::replace(&mut interval_count, 2),
+                    false => LONG_POLL_WAIT,
+                };
+                let path = format!("{path}?wait_ms={}", wait.as_millis());
+                // A cache turns any wait into the longest.
+                match (half.poll(&path, LONG_POLL_WAIT, timeout, parse)).await? {
                     Ok(outcome) => return Ok(outcome),
                     Err(pending) if pending.needs_confirmation => self.confirm_service().await,
                     Err(_) => {}
                 }
+                replied.notify_one();
                 half.rotate_urls();
                 sleep_until(started_at + MIN_POLL_INTERVAL).await;
             }
@@ -345,7 +361,20 @@ impl Client {
         }
         has_waited.store(true, Ordering::Relaxed);
         aggregators.report_progress(Progress::WaitingForOutcome { round });
-        (aggregators.race_halves(poll_until_final).await).ok_or(pending)
+        let ask_during_silence = async {
+            loop {
+                if (timeout(MAX_POLL_SILENCE, replied.notified()).await).is_err()
+                    && let Ok(Ok(outcome)) = aggregators.without_retries().fetch(path, parse).await
+                {
+                    return outcome;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = aggregators.race_halves(poll_until_final) => outcome.ok_or(pending),
+            outcome = ask_during_silence, if has_spare_urls => Ok(outcome),
+        }
     }
 
     /// Fetches the sum of a published round, and checks every row.

@@ -43,6 +43,7 @@ mod specs;
 mod task_options;
 mod ticket;
 mod update;
+mod upload_group;
 mod urls;
 mod witness;
 
@@ -89,6 +90,7 @@ pub use ticket::{
     PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
     prepare_upload_with_threads,
 };
+pub use upload_group::{GROUP_HEADER, UploadGroup};
 pub use urls::{check_urls, join_url};
 pub use witness::{RollbackError, find_unlinked_round, load_latest_trust, record_progress};
 

@@ -1,5 +1,6 @@
 //! The round that takes uploads, checked against the trust file.
 
+use std::num::NonZeroU32;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -38,6 +39,8 @@ pub struct OpenRound {
     pub duration: Duration,
     /// The time to the deadline when the reply was sent. It is unsigned too.
     pub remaining: Duration,
+    /// The argument of [`UploadGroup::select`](crate::UploadGroup::select), if the task is small. It is unsigned too.
+    pub upload_group_count: Option<NonZeroU32>,
     /// Whether the trust file says that the task has models.
     has_models: bool,
     /// The aggregator's receipt key, if its receipts do not count in this round.
@@ -160,6 +163,7 @@ impl OpenRound {
             untrusted_receipt_key: Some(current.receipt_key)
                 .filter(|key| !trust.list_receipt_keys(number).contains(key)),
             confirmation_nonce: current.confirmation_nonce,
+            upload_group_count: current.upload_group_count,
             announced_model: current.model_digest,
             duration: convert_milliseconds(current.duration_ms),
             remaining: convert_milliseconds(current.remaining_ms),

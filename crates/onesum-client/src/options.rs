@@ -23,7 +23,7 @@ pub struct ClientOptions {
     /// Only a lower value also ends an upload that keeps getting `overloaded` before its round closes.
     pub outage_timeout: Duration,
     /// Whether to try the URLs in a random order. That spreads a cohort evenly, and also a failed
-    /// aggregator's share of it. Default: true.
+    /// aggregator's share of it. An upload to a small task starts at that task's own URLs. Default: true.
     pub shuffle_urls: bool,
     /// The base URLs of caches, which then get the requests that are the same for all devices: check-ins,
     /// models, outcomes, sums and member lists. If none works, the aggregators do. Default: none.

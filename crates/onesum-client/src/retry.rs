@@ -36,6 +36,12 @@ const MAX_OVERLOADS_WITHOUT_PAUSE: u32 = 2;
 const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
+/// Once this many URLs have refused an upload as `overloaded`, it retries at those, whose connections are open.
+/// Another URL waits for `Retry-After` too, within these bounds, and twice as long after each further refusing URL.
+const MAX_REFUSING_URLS_WITHOUT_PAUSE: usize = 2;
+const MIN_NEW_URL_PAUSE: Duration = Duration::from_secs(1);
+const MAX_FIRST_NEW_URL_PAUSE: Duration = Duration::from_secs(5);
+
 /// An outage can keep a round open and its aggregators overloaded, so no close is certain.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(3_600);
 
@@ -84,6 +90,9 @@ struct UrlState {
     /// Whether its last reply contradicted the witness, or an earlier one did and it then accepted the witness.
     #[serde(default)]
     is_behind: bool,
+    /// Whether it has refused the upload as `overloaded`.
+    #[serde(default)]
+    has_refused_upload: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -355,6 +364,9 @@ impl RetryPolicy {
             let step_count = (self.overload_count).saturating_sub(MAX_OVERLOADS_WITHOUT_PAUSE);
             let pause = (OVERLOAD_PAUSE_STEP * step_count).min(MAX_OVERLOAD_PAUSE);
             self.paused_until = now.saturating_add(add_jitter(pause));
+            if self.first_overload_at.is_some() {
+                self.delay_new_urls(retry_after.unwrap_or_default(), now);
+            }
         }
         let state = &mut self.urls[self.url_index];
         let backoff = FIRST_BACKOFF
@@ -370,6 +382,27 @@ impl RetryPolicy {
             matches!(error, RequestError::Rollback(_)) || (state.is_behind && state.has_witness);
     }
 
+    /// See [`MAX_REFUSING_URLS_WITHOUT_PAUSE`].
+    fn delay_new_urls(&mut self, retry_after: Duration, now: Duration) {
+        if std::mem::replace(&mut self.urls[self.url_index].has_refused_upload, true) {
+            return;
+        }
+        let refusing_count = (self.urls.iter().filter(|url| url.has_refused_upload)).count();
+        let Some(doubling_count) = refusing_count.checked_sub(MAX_REFUSING_URLS_WITHOUT_PAUSE)
+        else {
+            return;
+        };
+        let pause = (retry_after.clamp(MIN_NEW_URL_PAUSE, MAX_FIRST_NEW_URL_PAUSE))
+            .saturating_mul(2_u32.saturating_pow(doubling_count as u32))
+            .min(MAX_RETRY_AFTER);
+        // A transfer ends only once every URL has been tried.
+        let ends_at = (self.failing_since.unwrap_or(now)).saturating_add(self.timeout);
+        let ready_at = now.saturating_add(add_jitter(pause)).min(ends_at);
+        for url in self.urls.iter_mut().filter(|url| !url.has_refused_upload) {
+            url.ready_at = url.ready_at.max(ready_at);
+        }
+    }
+
     fn record_unconfirmed_reply(&mut self, reply: UnconfirmedReply) {
         if reply.needs_one_confirmation() {
             self.is_confirming = true;
@@ -378,8 +411,7 @@ impl RetryPolicy {
                 .list_unconfirmed_replies()
                 .any(UnconfirmedReply::needs_one_confirmation)
             {
-                for url in (self.urls.iter_mut()).filter(|url| url.standing == Standing::Retryable)
-                {
+                for url in self.urls.iter_mut().filter(|url| url.is_usable()) {
                     (url.standing, url.ready_at) = (Standing::Untried, Duration::ZERO);
                 }
             }
@@ -388,10 +420,7 @@ impl RetryPolicy {
     }
 
     fn is_usable(&self, url_index: usize) -> bool {
-        matches!(
-            self.urls[url_index].standing,
-            Standing::Untried | Standing::Retryable
-        )
+        self.urls[url_index].is_usable()
     }
 
     /// Returns the reply that most URLs have given, after their count.
@@ -414,6 +443,12 @@ impl RetryPolicy {
             Standing::Unconfirmed(reply) => Some(reply),
             _ => None,
         })
+    }
+}
+
+impl UrlState {
+    fn is_usable(&self) -> bool {
+        matches!(self.standing, Standing::Untried | Standing::Retryable)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update_in_any_spec, is_shape_error};
 use crate::{
     BoundRound, BudgetError, Client, ClientError, DeviceStore, History, MAX_SETTLEMENT_TIME,
-    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status,
+    OpenRound, PreparedUpload, Progress, SubmitOptions, UploadGroup, check_round_status,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -321,6 +321,8 @@ impl Client {
                     OpenRound::has_untrusted_receipt_key,
                 )
                 .await?;
+            *self.upload_groups.lock() =
+                (open.upload_group_count).map(|count| (open.round.number(), count));
             let Some(device) = self.device.clone() else {
                 return Ok(open);
             };
@@ -401,10 +403,14 @@ impl Client {
         is_round_checked: bool,
     ) -> Result<Receipt, ClientError> {
         let aggregators = self.begin_operation().await?;
+        let group = (*self.upload_groups.lock())
+            .filter(|&(round, _)| round == upload.ticket.round)
+            .map(|(_, count)| UploadGroup::select(&self.trust.task, count, &upload.ticket));
         let sending = aggregators.upload(
             &self.latest_trust,
             self.device.as_ref(),
             upload,
+            group,
             is_round_checked,
         );
         let (result, ticket) = (sending.await, upload.ticket);

@@ -3,6 +3,7 @@
 //! Every path but [`STATUS_PATH`] is relative to [`Trust::build_base_path`].
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -183,6 +184,9 @@ pub struct CurrentRound {
     /// Set while results wait for devices to confirm that this reply is not behind their witness.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmation_nonce: Option<Digest>,
+    /// Set while so many aggregators suffice for the task's uploads. It only affects where one is offered first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upload_group_count: Option<NonZeroU32>,
 }
 
 /// The coming rounds. It is unsigned, and the same for every device. Times are relative.

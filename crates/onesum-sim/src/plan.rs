@@ -188,8 +188,6 @@ pub(crate) struct PhonePlan {
     pub uplink: Speed,
     pub downlink: Speed,
     pub is_in_slowest_decile: bool,
-    /// The phone's first aggregator, modulo the number of aggregators.
-    pub node_choice: usize,
     /// By ascending offset. A misbehaving phone has one, where its fast start ends.
     pub faults: Vec<Fault>,
     /// What the phone does if it becomes a member.
@@ -245,6 +243,8 @@ impl PhonePlan {
             Arrival::AtShare(arrivals.paced_window_share * position)
         };
 
+        // Without this unused draw, each seed would script other faults.
+        rng.next_u32();
         Self {
             phone_index,
             behavior,
@@ -259,7 +259,6 @@ impl PhonePlan {
                 bytes_per_second: uplink.bytes_per_second * links.downlink_ratio,
             },
             is_in_slowest_decile: score < SLOWEST_DECILE_SCORE,
-            node_choice: rng.next_u32() as usize,
             faults: draw_faults(behavior, upload_size, rng),
             download: rng
                 .random_bool(downloads.member_share)

@@ -23,7 +23,7 @@ use crate::faults::ReplyCorruptor;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
 use crate::observer::EventLog;
-use crate::phone::{ChunkPool, Fleet, UpdateCommitter};
+use crate::phone::{ChunkPool, Fleet, UpdateCommitter, UploadSlots};
 use crate::plan::{PhonePlan, compute_upload_size, estimate_peak_body_bytes};
 use crate::population::Population;
 use crate::prover::AheadProver;
@@ -67,7 +67,7 @@ pub(crate) struct Resources {
     audit_workers: Arc<Workers>,
     link_threads: LocalPoolHandle,
     slot_count: usize,
-    upload_slots: Arc<Semaphore>,
+    upload_slots: Arc<UploadSlots>,
     download_slots: Arc<Semaphore>,
 }
 
@@ -94,7 +94,7 @@ impl Resources {
             audit_workers: start_workers(count_cores().div_ceil(4))?,
             link_threads: LocalPoolHandle::new(count_cores().div_ceil(2)),
             slot_count,
-            upload_slots: Semaphore::new(slot_count).into(),
+            upload_slots: UploadSlots::new(slot_count).into(),
             download_slots: Semaphore::new(slot_count).into(),
         })
     }

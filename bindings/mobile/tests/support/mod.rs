@@ -107,6 +107,7 @@ pub fn announce_round(fixture: &Fixture, round: RoundNumber) -> Vec<u8> {
 pub fn announce_model(fixture: &Fixture, round: RoundNumber, model_digest: ModelDigest) -> Vec<u8> {
     let current = CurrentRound {
         confirmation_nonce: None,
+        upload_group_count: None,
         policy_version: 0,
         model_digest,
         round,

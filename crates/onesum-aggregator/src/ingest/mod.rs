@@ -5,6 +5,7 @@ mod load;
 mod pending;
 mod staging;
 mod submission;
+mod upload_groups;
 mod validation;
 
 #[cfg(test)]

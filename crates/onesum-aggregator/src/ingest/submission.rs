@@ -9,6 +9,7 @@ use onesum_quorum::Quorum;
 use onesum_state::WallClock;
 use onesum_state::ledger::{LedgerView, Revocations};
 use onesum_transport::BodyReader;
+use parking_lot::Mutex;
 use prometheus::Histogram;
 use tokio::time::{Instant, sleep_until};
 
@@ -16,6 +17,7 @@ use super::admission::{Admission, Overload, ReplicaLoad};
 use super::load::LoadMeter;
 use super::pending::PendingVerdicts;
 use super::staging::{StagedBody, Staging, StagingError};
+use super::upload_groups::{GroupAdvisor, RoundProgress};
 use super::validation::Validation;
 use crate::announcements::Announcements;
 use crate::commit::{CommitQueue, Membership, Pacing, Receipts, UploadFailure};
@@ -50,6 +52,7 @@ pub(crate) struct Submissions {
     pub staging: Arc<Staging>,
     pub validation: Arc<Validation>,
     pub pending_verdicts: Arc<PendingVerdicts>,
+    pub group_advisor: Mutex<GroupAdvisor>,
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
     pub pacing: Pacing,
@@ -92,10 +95,20 @@ impl Submissions {
         let head = head.or_else(|| self.view.head()).ok_or(Unready::Starting)?;
         let round = head.find_presented_round();
         let announced = (self.announcements.get(round)).ok_or(Unready::NotAnnounced)?;
+        let duration_ms = get_deadline_ms(&head);
+        let remaining_ms = self.timer.estimate_min_remaining_ms(&head);
+        let progress = RoundProgress {
+            round,
+            member_count: (self.view.get_log(round)).map_or(0, |log| log.count_members()),
+            upload_size: announced.round.upload_size(),
+            duration: Duration::from_millis(duration_ms),
+            remaining: Duration::from_millis(remaining_ms),
+        };
         Ok(CurrentRound {
             round,
-            duration_ms: get_deadline_ms(&head),
-            remaining_ms: self.timer.estimate_min_remaining_ms(&head),
+            duration_ms,
+            remaining_ms,
+            upload_group_count: self.group_advisor.lock().compute_group_count(progress),
             model_digest: head.get_model(head.open_round()),
             announcement: announced.encoded.clone(),
             receipt_key: self.receipts.receipt_key.public_key(),

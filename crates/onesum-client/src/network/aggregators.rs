@@ -22,7 +22,8 @@ use super::transport::describe_root_cause;
 use super::{BodyStream, KnownProgress, Transport};
 use crate::reply::{check_status, parse_header_seconds, parse_json};
 use crate::{
-    ClientError, ClientOptions, Progress, RequestError, UnconfirmedReply, check_urls, join_url,
+    ClientError, ClientOptions, Progress, RequestError, UnconfirmedReply, UploadGroup, check_urls,
+    join_url,
 };
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
@@ -45,7 +46,7 @@ pub struct Aggregators {
     preferred_index: Arc<AtomicUsize>,
     /// When each URL last answered, unless it has failed to since.
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
-    /// When each URL last timed out.
+    /// When each URL last timed out, unless it has answered since.
     timeout_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// The URLs that have not refused the size of an upload.
     pub(super) admitting_urls: Arc<Mutex<BTreeSet<Url>>>,
@@ -154,6 +155,19 @@ impl Aggregators {
             is_cache: true,
             ..other.clone()
         }
+    }
+
+    /// Returns these aggregators in the order for an upload of `group`, unless that changes nothing. The group's
+    /// two URLs are followed by the one that worked last.
+    pub(super) fn order_for_group(&self, group: UploadGroup) -> Option<Self> {
+        let mut urls = self.urls.to_vec();
+        urls.rotate_left(self.get_preferred_index());
+        let urls = (group.order_urls(&urls)).filter(|_| self.options.shuffle_urls)?;
+        Some(Self {
+            urls: urls.into(),
+            preferred_index: Arc::default(),
+            ..self.clone()
+        })
     }
 
     /// The base URLs, in the order of failover.
@@ -401,15 +415,16 @@ impl Aggregators {
             .is_some_and(|replied_at| replied_at.elapsed() < MAX_REPLY_AGE)
     }
 
+    /// Aggregators are lost together with their zone, so no earlier reply of any URL counts afterwards.
     pub(super) fn record_timeout(&self, url_index: usize) {
+        self.reply_times.lock().clear();
         (self.timeout_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
     }
 
     /// Whether `url_index` has just timed out, in any operation.
     pub(super) fn is_silent(&self, url_index: usize) -> bool {
-        !self.has_recent_reply(url_index)
-            && (self.timeout_times.lock().get(&self.urls[url_index]))
-                .is_some_and(|timed_out_at| timed_out_at.elapsed() < SILENCE_LIFETIME)
+        (self.timeout_times.lock().get(&self.urls[url_index]))
+            .is_some_and(|timed_out_at| timed_out_at.elapsed() < SILENCE_LIFETIME)
     }
 
     pub(super) fn forget_reply(&self, url_index: usize) {
@@ -476,6 +491,7 @@ impl Aggregators {
             .map_err(|error| RequestError::Connection(error.to_string()))?;
         let response = self.transport.send(request).await?;
         (self.reply_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
+        self.timeout_times.lock().remove(&self.urls[url_index]);
         Ok(response)
     }
 

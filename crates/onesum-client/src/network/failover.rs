@@ -124,10 +124,7 @@ impl<'a> Failover<'a> {
         }
         match &error {
             RequestError::Connection(_) => aggregators.forget_reply(url_index),
-            RequestError::Timeout(_) => {
-                aggregators.forget_reply(url_index);
-                aggregators.record_timeout(url_index);
-            }
+            RequestError::Timeout(_) => aggregators.record_timeout(url_index),
             RequestError::Rollback(rollback) => self.rollback = Some(rollback.clone()),
             _ => {}
         }

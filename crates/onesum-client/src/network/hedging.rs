@@ -18,7 +18,7 @@ use crate::{ClientError, RequestError};
 
 /// What a dead URL costs. TCP, TLS and a request take three round trips, so a healthy URL is hedged
 /// only above a round trip of 130 ms, and only on a new connection.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 
 /// Bounds the requests of one operation at a service that is slow everywhere.
 const MAX_ATTEMPT_COUNT: usize = 3;

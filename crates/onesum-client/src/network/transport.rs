@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use http::header::{ACCEPT_ENCODING, EXPECT, USER_AGENT};
+use http::header::{ACCEPT_ENCODING, CONTENT_LENGTH, EXPECT, USER_AGENT};
 use http::uri::Scheme;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -19,6 +19,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use onesum_protocol::Policy;
+use onesum_protocol::api::OFFSET_HEADER;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -57,7 +58,8 @@ pub trait Transport: Send + Sync + 'static {
 
 /// HTTP/1.1 with rustls. Clones share one connection pool.
 ///
-/// Any body but that of a `POST` waits for `100 Continue`, so a refused upload sends only its headers.
+/// A body waits for `100 Continue`, so a refused upload sends only its headers. That refusal costs the
+/// connection, so an upload's last byte alone is sent at once, as is the body of a `POST`.
 #[derive(Clone, Debug)]
 pub struct HttpTransport(Arc<Mutex<ConnectionPool>>);
 
@@ -150,7 +152,9 @@ impl Transport for HttpTransport {
         &self,
         mut request: Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError> {
-        if request.method() != Method::POST {
+        let is_last_byte = request.headers().contains_key(OFFSET_HEADER)
+            && (request.headers().get(CONTENT_LENGTH)).is_some_and(|length| length == "1");
+        if request.method() != Method::POST && !is_last_byte {
             defer_body(&mut request);
         }
         let mut request = request.map(|body| match body {
@@ -163,6 +167,8 @@ impl Transport for HttpTransport {
         (request.headers_mut().entry(ACCEPT_ENCODING))
             .or_insert(HeaderValue::from_static("identity"));
         let is_plaintext = request.uri().scheme() == Some(&Scheme::HTTP);
+        // Another task returns the last reply's connection to the pool. A request that precedes it opens a second one.
+        tokio::task::yield_now().await;
         let responding = self.0.lock().client.request(request);
         let response = (responding.await).map_err(|error| classify_error(&error, is_plaintext))?;
         Ok(response.map(|body| body.into_data_stream().map_err(io::Error::other).boxed()))

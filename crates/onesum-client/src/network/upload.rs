@@ -4,7 +4,8 @@
 //! returns the receipt or the offset to resume from. A stall is judged by progress, never by total
 //! time; `journal/stall-detection.md` gives the reasons.
 //!
-//! `overloaded` leaves nothing unknown, so it is followed by another send.
+//! `overloaded` leaves nothing unknown, so it is followed by another send. A refused body costs its connection,
+//! so that send has only the last byte, and the body follows once `wrong_offset` has shown that there is room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,13 +22,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::aggregators::Reply;
+use super::aggregators::{Reply, apply_timeout};
 use super::failover::Failover;
+use super::hedging::HEDGE_DELAY;
 use super::{Aggregators, BodyStream, KnownProgress, LatestTrust};
 use crate::reply::parse_error;
 use crate::{
-    ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, ROUTE_HEADER, RequestError,
-    RollbackError, UploadStep, compute_send_budget,
+    ClientError, DeviceStore, GROUP_HEADER, OpenRound, PreparedUpload, Progress, ROUTE_HEADER,
+    RequestError, RollbackError, UploadGroup, UploadStep, compute_send_budget,
 };
 
 /// One second's worth at 0.5 Mbit/s.
@@ -46,8 +48,14 @@ const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 /// After a lost reply, a lookup waits this long for the commit rather than start a second upload.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
-/// How many other aggregators a probe asks when the upload's own does not answer.
-const MAX_PROBED_OTHER_COUNT: usize = 2;
+/// How many other aggregators a probe asks at once when the upload's own does not answer.
+const PROBED_OTHER_COUNT: usize = 2;
+
+/// The wait for those, after which it asks as many more. The first may have been lost with the upload's zone.
+const SECOND_PROBE_DELAY: Duration = HEDGE_DELAY.saturating_mul(3);
+
+/// In the order of [`Aggregators::order_for_group`], the first URL that the upload's group does not share.
+const FIRST_UNSHARED_URL_INDEX: usize = 2;
 
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
@@ -59,15 +67,22 @@ impl Aggregators {
         trust: &LatestTrust,
         device: Option<&Arc<dyn DeviceStore>>,
         upload: &PreparedUpload,
+        group: Option<UploadGroup>,
         is_round_checked: bool,
     ) -> Result<Receipt, ClientError> {
+        let reordered = group.and_then(|group| self.order_for_group(group));
+        let aggregators = reordered.as_ref().unwrap_or(self);
         let uploader = Uploader {
-            aggregators: self,
+            aggregators,
+            group,
+            overflow_index: (reordered.is_some())
+                .then_some(FIRST_UNSHARED_URL_INDEX % self.urls().len()),
+            needs_admission_probe: false,
             trust,
             device,
             upload,
             receipt_header: self.load_receipt_header().await?,
-            failover: Failover::new(self, self.options.outage_timeout),
+            failover: Failover::new(aggregators, self.options.outage_timeout),
             prefix_holder: None,
             longest_prefixes: vec![0; self.urls().len()],
             routes: vec![0; self.urls().len()],
@@ -84,6 +99,11 @@ struct Uploader<'a> {
     trust: &'a LatestTrust,
     device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
+    group: Option<UploadGroup>,
+    /// The URL that follows the first `overloaded`, so that a group which is too busy spreads over all.
+    overflow_index: Option<usize>,
+    /// Whether the next send has only the last byte.
+    needs_admission_probe: bool,
     receipt_header: Option<(&'static str, String)>,
     failover: Failover<'a>,
     /// The URL at which an upload broke off, and which deserves a second lookup.
@@ -172,7 +192,10 @@ impl Uploader<'_> {
             }
             self.is_round_checked = matches!(request, NextRequest::Send { .. });
             let policy_version = self.trust.get_trust().policy_version();
+            let is_admission_probe = std::mem::take(&mut self.needs_admission_probe)
+                && matches!(request, NextRequest::Send { .. });
             let reply = match request {
+                _ if is_admission_probe => self.probe_admission(url_index).await,
                 NextRequest::Send { .. } if self.is_budget_spent() => {
                     return Err(self.failover.summarize_failures());
                 }
@@ -193,6 +216,10 @@ impl Uploader<'_> {
             let step = (self.aggregators).reconcile_reply(&mut self.failover, url_index, parse);
             request = match step.await {
                 Ok(UploadStep::Saved(receipt)) => return Ok(*receipt),
+                Ok(UploadStep::Send { offset }) if is_admission_probe => {
+                    self.failover.policy.pin_url(url_index);
+                    NextRequest::Send { offset }
+                }
                 Ok(UploadStep::Send { offset }) => {
                     self.plan_resumption(url_index, offset, request, &reply)
                 }
@@ -225,7 +252,10 @@ impl Uploader<'_> {
                     if error.code() == Some(ErrorCode::Overloaded) && self.spent_bytes == 0 =>
                 {
                     self.failover.record_failure(error, reply.retry_after)?;
-                    has_reply = false;
+                    if let Some(url_index) = self.overflow_index.take() {
+                        self.failover.policy.select_url(url_index);
+                    }
+                    (has_reply, self.needs_admission_probe) = (false, true);
                     NextRequest::Send { offset: 0 }
                 }
                 Err(error)
@@ -337,10 +367,7 @@ impl Uploader<'_> {
         let PreparedUpload { ticket, body, .. } = self.upload;
         let total_bytes = body.len() as u64;
         let offset = offset.min(total_bytes);
-        let mut headers = self.build_headers(url_index, offset);
-        headers.push(self.trust.get_trust().build_receipt_keys_header());
-        headers.extend(self.receipt_header.clone());
-        headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
+        let headers = self.build_send_headers(url_index, offset);
         let progress = Arc::new(SendProgress::default());
         // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.
         // So the body ends when this function returns and drops the guard.
@@ -358,15 +385,8 @@ impl Uploader<'_> {
         };
         let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
         let code =
-            (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
-        // A load balancer keeps an aggregator at which only this task is unready.
-        if matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)) {
-            self.routes[url_index] += 1;
-        }
-        if code == Some(ErrorCode::Overloaded) {
-            let now = self.failover.measure_time();
-            self.failover.policy.record_overloaded_upload(now);
-        } else {
+            (result.as_ref().ok()).and_then(|reply| self.record_send_reply(url_index, reply));
+        if code != Some(ErrorCode::Overloaded) {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
             if progress.is_sustained() {
                 self.failover.policy.record_progress();
@@ -386,6 +406,33 @@ impl Uploader<'_> {
                 Err(error)
             }
         }
+    }
+
+    /// Sends only the last byte, which an aggregator refuses as it would the body, and otherwise with `wrong_offset`.
+    async fn probe_admission(&mut self, url_index: usize) -> Result<Reply, RequestError> {
+        let PreparedUpload { ticket, body, .. } = self.upload;
+        let offset = body.len().saturating_sub(1);
+        let headers = self.build_send_headers(url_index, offset as u64);
+        let last_byte = stream::iter([Ok(body.slice(offset..))]).boxed();
+        let (path, body) = (ticket.build_path(), Some((Method::PUT, last_byte)));
+        let exchange = self.aggregators.exchange(url_index, &path, &headers, body);
+        let reply = apply_timeout(self.failover.policy.get_reply_timeout(), exchange).await?;
+        self.record_send_reply(url_index, &reply);
+        Ok(reply)
+    }
+
+    /// Returns the reply's error code.
+    fn record_send_reply(&mut self, url_index: usize, reply: &Reply) -> Option<ErrorCode> {
+        let code = parse_error(reply.status, &reply.body).code();
+        // A load balancer keeps an aggregator at which only this task is unready.
+        if matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)) {
+            self.routes[url_index] += 1;
+        }
+        if code == Some(ErrorCode::Overloaded) {
+            let now = self.failover.measure_time();
+            self.failover.policy.record_overloaded_upload(now);
+        }
+        code
     }
 
     fn stream_body(&self, offset: u64, progress: Arc<SendProgress>) -> BodyStream {
@@ -464,10 +511,14 @@ impl Uploader<'_> {
             .policy
             .list_usable_urls()
             .filter(|&index| index != url_index)
-            .take(MAX_PROBED_OTHER_COUNT);
-        let probes: Vec<_> = others
-            .map(|index| Box::pin(self.probe_url(index)))
-            .collect();
+            .take(2 * PROBED_OTHER_COUNT);
+        let probe_other = |(rank, index)| async move {
+            if rank >= PROBED_OTHER_COUNT {
+                sleep(SECOND_PROBE_DELAY).await;
+            }
+            self.probe_url(index).await
+        };
+        let probes = Vec::from_iter(others.enumerate().map(probe_other).map(Box::pin));
         if probes.is_empty() {
             return Probe::NoAnswer;
         }
@@ -495,6 +546,16 @@ impl Uploader<'_> {
             self.routes[url_index],
         );
         headers.extend((route > 0).then(|| (ROUTE_HEADER, route.to_string())));
+        headers.extend((self.group).map(|group| (GROUP_HEADER, group.number.to_string())));
+        headers
+    }
+
+    fn build_send_headers(&self, url_index: usize, offset: u64) -> Vec<(&'static str, String)> {
+        let mut headers = self.build_headers(url_index, offset);
+        headers.push(self.trust.get_trust().build_receipt_keys_header());
+        headers.extend(self.receipt_header.clone());
+        let length = self.upload.body.len() as u64 - offset;
+        headers.push((CONTENT_LENGTH.as_str(), length.to_string()));
         headers
     }
 

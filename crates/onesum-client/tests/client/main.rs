@@ -11,6 +11,7 @@ mod device_file;
 mod epochs;
 mod evaluation;
 mod false_replies;
+mod many_urls;
 mod migration;
 mod mock;
 mod model;

@@ -249,11 +249,7 @@ async fn a_silent_aggregator_does_not_delay_an_awaited_outcome() {
     }
 }
 
-/// Known issue: A client waits for a result at two aggregators. If both are lost, as with their zone, it sees the
-/// result up to 11 s late.
-/// Remedy: Put a load balancer in front of the aggregators.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the outcome was late")]
 async fn two_silent_aggregators_do_not_delay_an_awaited_outcome() {
     let mut max_delay = Duration::ZERO;
     for healthy_index in 0..NODE_COUNT {
@@ -274,7 +270,7 @@ async fn two_silent_aggregators_do_not_delay_an_awaited_outcome() {
     }
     assert!(
         max_delay <= Duration::from_secs(5),
-        "known issue: the outcome was late by {max_delay:?}"
+        "the outcome was late by {max_delay:?}"
     );
 }
 

@@ -1,11 +1,15 @@
 //! What [`HttpTransport`] puts on a socket, and when it closes one.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use axum::serve::ListenerExt;
 use futures::{StreamExt, stream};
 use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use onesum_client::{BodyStream, HttpTransport, RequestError, Transport};
+use onesum_protocol::api::OFFSET_HEADER;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -70,4 +74,29 @@ async fn a_reply_with_large_headers_arrives_while_the_body_is_unread() {
     let response = exchange.response.await.unwrap().unwrap();
     assert_eq!(response.status(), 503);
     assert_eq!(response.headers()["set-cookie"], cookie);
+}
+
+#[tokio::test]
+async fn consecutive_requests_share_one_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/path", listener.local_addr().unwrap());
+    let connection_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&connection_count);
+    let listener = listener.tap_io(move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
+    // The pool takes a connection back at once unless its reply's body takes several reads.
+    let router = axum::Router::new().fallback(async |_: bytes::Bytes| vec![0_u8; 12_000]);
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let transport = HttpTransport::new(None, &[url.parse().unwrap()]).unwrap();
+    let requests = async move {
+        for _ in 0..10 {
+            let last_byte = stream::iter([Ok(vec![0].into())]).boxed();
+            let request = Request::put(&url)
+                .header(CONTENT_LENGTH, 1)
+                .header(OFFSET_HEADER, 9);
+            let response = transport.send(request.body(Some(last_byte)).unwrap()).await;
+            response.unwrap().into_body().count().await;
+        }
+    };
+    tokio::spawn(requests).await.unwrap();
+    assert_eq!(connection_count.load(Ordering::Relaxed), 1);
 }

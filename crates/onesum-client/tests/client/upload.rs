@@ -213,7 +213,9 @@ async fn retry_after_is_honoured() {
         .inject_times("PUT", 7, Fault::Reject(ErrorCode::Overloaded, Some(5)));
     scenario.time_upload(2).await;
     for pattern in ["PUT node0", "PUT node1"] {
-        let requests = scenario.mock.list_requests(pattern);
+        let mut requests = scenario.mock.list_requests(pattern);
+        // The body follows the request that was not refused.
+        requests.dedup_by_key(|request| request.headers.get("onesum-route").cloned());
         assert!(requests.len() >= 2);
         for pair in requests.windows(2) {
             assert!(pair[1].sent_at - pair[0].sent_at >= Duration::from_secs(5));
@@ -269,7 +271,7 @@ async fn an_overloaded_service_gets_one_upload_per_pause_whatever_its_url_count(
     let refusal = Fault::Reject(ErrorCode::Overloaded, Some(1));
     scenario.mock.inject_times("PUT", 20, refusal);
     scenario.time_upload(NODE_COUNT).await;
-    for pair in scenario.mock.list_requests("PUT")[11..].windows(2) {
+    for pair in scenario.mock.list_requests("PUT")[11..=20].windows(2) {
         let pause = pair[1].sent_at - pair[0].sent_at;
         assert!(pause >= Duration::from_secs(2), "{pause:?}");
     }

@@ -1,19 +1,55 @@
-//! A phone's connections, and the upload slot that counts them against the open-file limit.
+//! A phone's connections, and the upload slots that count them against the open-file limit.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use http::uri::Authority;
 use http::{Request, Response, StatusCode};
 use onesum_client::{BodyStream, HttpTransport, RequestError, Transport};
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Fleet;
 use super::link::Sender;
 
 /// Slots are scarce once fewer than this are free.
 const MIN_FREE_SLOT_COUNT: usize = 256;
+
+/// The connections that the uploading phones of some tasks may have.
+pub(crate) struct UploadSlots {
+    permits: Arc<Semaphore>,
+    /// Only the new phone that holds this waits for a permit, so a phone that has yielded passes all others. Its
+    /// client's timeout covers its wait, and each timeout would otherwise send it to the back of the queue.
+    new_phone_turn: tokio::sync::Mutex<()>,
+}
+
+impl UploadSlots {
+    pub fn new(slot_count: usize) -> Self {
+        Self {
+            permits: Semaphore::new(slot_count).into(),
+            new_phone_turn: Default::default(),
+        }
+    }
+
+    pub(super) async fn acquire_first_slot(&self) -> UploadSlot {
+        let _turn = self.new_phone_turn.lock().await;
+        self.acquire_slot().await
+    }
+
+    async fn acquire_slot(&self) -> UploadSlot {
+        let permit = self.permits.clone().acquire_owned().await;
+        permit.map_or(UploadSlot::Unneeded, UploadSlot::Held)
+    }
+
+    fn acquire_spare_permit(&self) -> Option<OwnedSemaphorePermit> {
+        (self.permits.clone().try_acquire_owned().ok()).filter(|_| !self.is_scarce())
+    }
+
+    fn is_scarce(&self) -> bool {
+        self.permits.available_permits() < MIN_FREE_SLOT_COUNT
+    }
+}
 
 #[derive(Default)]
 pub(super) enum UploadSlot {
@@ -25,33 +61,49 @@ pub(super) enum UploadSlot {
     Yielded,
 }
 
-/// While slots are scarce, a phone that is refused closes its connections and yields its slot. Otherwise the
-/// phones that wait to retry would keep new ones from starting, and the generator could not exceed a capacity.
+/// While slots are scarce, a phone keeps no connection to an aggregator that it has left. If it is refused, it closes
+/// all and yields its slot. Otherwise the phones that wait to retry would keep new ones from starting, and the
+/// generator could not exceed a capacity.
 pub(super) struct Connections {
     fleet: Arc<Fleet>,
     sender: Sender,
-    http: Mutex<Option<Arc<HttpTransport>>>,
+    pool: Mutex<ConnectionPool>,
+}
+
+#[derive(Default)]
+struct ConnectionPool {
+    http: Option<HttpTransport>,
+    /// The aggregators that `http` has asked. Each after the first takes a further slot.
+    permits: HashMap<Option<Authority>, Option<OwnedSemaphorePermit>>,
 }
 
 impl Connections {
     pub fn new(fleet: Arc<Fleet>, sender: Sender) -> Self {
-        let http = Mutex::default();
         Self {
             fleet,
             sender,
-            http,
+            pool: Mutex::default(),
         }
     }
 
-    fn get_transport(&self) -> Result<Arc<HttpTransport>, RequestError> {
-        let mut http = self.http.lock();
-        if let Some(http) = &*http {
+    fn get_transport(&self, authority: Option<Authority>) -> Result<HttpTransport, RequestError> {
+        let is_uploading = matches!(*self.sender.slot.lock(), UploadSlot::Held(_));
+        let mut pool = self.pool.lock();
+        if is_uploading && !pool.permits.contains_key(&authority) {
+            let permit =
+                (pool.http.as_ref()).and_then(|_| self.fleet.upload_slots.acquire_spare_permit());
+            if permit.is_none() {
+                *pool = ConnectionPool::default();
+            }
+            pool.permits.insert(authority, permit);
+        }
+        if let Some(http) = &pool.http {
             return Ok(http.clone());
         }
         let transport =
             HttpTransport::new(self.fleet.trust.tls_authority.as_deref(), &self.fleet.urls);
         let transport = transport.map_err(|error| RequestError::Connection(error.to_string()))?;
-        Ok(http.insert(transport.into()).clone())
+        Ok(pool.http.insert(transport).clone())
     }
 }
 
@@ -63,18 +115,46 @@ impl Transport for Connections {
     ) -> Result<Response<BodyStream>, RequestError> {
         let (slots, own_slot) = (&self.fleet.upload_slots, &self.sender.slot);
         if matches!(*own_slot.lock(), UploadSlot::Yielded) {
-            let (started_at, permit) = (Instant::now(), slots.clone().acquire_owned().await);
-            *own_slot.lock() = permit.map_or(UploadSlot::Unneeded, UploadSlot::Held);
-            self.sender.lag.record_delay(started_at.elapsed());
+            let _timer = self.sender.lag.start_timer();
+            let slot = slots.acquire_slot().await;
+            *own_slot.lock() = slot;
         }
-        let response = self.get_transport()?.send(request).await?;
+        let transport = self.get_transport(request.uri().authority().cloned())?;
+        let response = transport.send(request).await?;
         let mut own_slot = own_slot.lock();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && slots.available_permits() < MIN_FREE_SLOT_COUNT
+            && slots.is_scarce()
             && matches!(*own_slot, UploadSlot::Held(_))
         {
-            (*own_slot, *self.http.lock()) = (UploadSlot::Yielded, None);
+            (*own_slot, *self.pool.lock()) = (UploadSlot::Yielded, ConnectionPool::default());
         }
         Ok(response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_phone_that_has_yielded_waits_behind_at_most_one_new_phone() {
+        let slots = UploadSlots::new(1);
+        let first_slot = slots.acquire_first_slot().await;
+        let order = Mutex::new(Vec::new());
+        let run_phone = async |index: usize| {
+            let _slot = match index {
+                ..10 => slots.acquire_first_slot().await,
+                _ => slots.acquire_slot().await,
+            };
+            order.lock().push(index);
+        };
+        let mut phones = join_all((0..=10).map(run_phone));
+        assert!((&mut phones).now_or_never().is_none());
+        drop(first_slot);
+        phones.await;
+        assert_eq!(order.lock()[..3], [0, 10, 1]);
     }
 }

@@ -53,8 +53,21 @@ impl TransferLag {
         *self.0.lock() += delay.saturating_sub(MAX_CATCH_UP);
     }
 
+    /// Records the time until the returned value is dropped, so also that of a cancelled wait.
+    pub fn start_timer(&self) -> LagTimer<'_> {
+        LagTimer(self, Instant::now())
+    }
+
     pub fn get_total(&self) -> Duration {
         *self.0.lock()
+    }
+}
+
+pub(super) struct LagTimer<'a>(&'a TransferLag, Instant);
+
+impl Drop for LagTimer<'_> {
+    fn drop(&mut self) {
+        self.0.record_delay(self.1.elapsed());
     }
 }
 
@@ -173,13 +186,17 @@ impl Link {
 #[async_trait]
 impl Transport for Link {
     async fn send(&self, request: Request<Option<BodyStream>>) -> SendResult {
+        // No aggregator reads a probe's byte, so it is neither regenerated nor subject to a fault.
+        let is_probe = self.recorder.is_admission_probe(&request);
         match request.into_parts() {
-            (head, Some(body)) => self.send_upload(Request::from_parts(head, body)).await,
-            (head, None) => {
+            (head, Some(body)) if !is_probe => {
+                self.send_upload(Request::from_parts(head, body)).await
+            }
+            (head, body) => {
                 let response = self
                     .recorder
                     .clone()
-                    .send(self.http.clone(), Request::from_parts(head, None))
+                    .send(self.http.clone(), Request::from_parts(head, body))
                     .await?;
                 Ok(response.map(|body| {
                     pace_stream(

@@ -95,13 +95,23 @@ impl Recorder {
         }
     }
 
+    /// Whether `request` has only the last byte of a body whose other bytes the phone has not sent.
+    pub(super) fn is_admission_probe<B>(&self, request: &http::Request<B>) -> bool {
+        let offset = read_offset(request) as u64;
+        let reaches_offset = |exchange: &Exchange| matches!(exchange.request, Request::Upload(sent) if sent.offset + sent.sent_bytes >= offset);
+        offset > 0
+            && read_header(request, CONTENT_LENGTH) == 1
+            && !self.exchanges.lock().iter().any(reaches_offset)
+    }
+
     fn begin_exchange(
         self: &Arc<Self>,
         request: &mut http::Request<Option<BodyStream>>,
     ) -> PendingExchange {
         let offset = read_offset(request) as u64;
         let upload_size = offset + read_header(request, CONTENT_LENGTH) as u64;
-        let progress = request.body_mut().take().map(|body| {
+        let is_probe = self.is_admission_probe(request);
+        let progress = request.body_mut().take_if(|_| !is_probe).map(|body| {
             let progress = Arc::new(Mutex::new(UploadProgress {
                 offset,
                 ..UploadProgress::default()
@@ -129,7 +139,7 @@ impl Recorder {
                 .expect("the client uses only the given URLs") as u16,
             start: self.clock.read(),
             end: self.clock.read(),
-            request: match progress {
+            request: match request.body() {
                 Some(_) => Request::Upload(UploadProgress::default()),
                 None => self.classify_path(request.uri().path()),
             },

@@ -43,8 +43,8 @@ impl Phone {
         activity: TaskTrackerToken,
     ) -> Attempt {
         let fleet = &self.cohort.fleet;
-        let slot = fleet.upload_slots.clone().acquire_owned().await;
-        *self.sender.slot.lock() = slot.map_or(UploadSlot::Unneeded, UploadSlot::Held);
+        let slot = fleet.upload_slots.acquire_first_slot().await;
+        *self.sender.slot.lock() = slot;
         let mut attempt = Attempt {
             lag: start.elapsed(),
             prepare_time: Duration::ZERO,
@@ -65,7 +65,7 @@ impl Phone {
         };
         let submission = async {
             let script = self.follow_script(&mut attempt, activity);
-            let (result, download) = tokio::join!(script, Box::pin(self.download_model()));
+            let (result, download) = tokio::join!(biased; script, Box::pin(self.download_model()));
             download.and(result)
         };
         let result = tokio::select! {

@@ -300,8 +300,11 @@ impl Traffic {
                 Request::Upload(progress) => Some((exchange, progress)),
                 _ => None,
             });
-        let refusal = Some(Reply::Problem(ErrorCode::Overloaded));
-        let admitted = (uploads.clone()).filter(|(exchange, _)| exchange.reply != refusal);
+        // `wrong_offset` answers an admission probe, after which the body may still be refused.
+        let refusals =
+            [ErrorCode::Overloaded, ErrorCode::WrongOffset].map(|code| Some(Reply::Problem(code)));
+        let admitted =
+            (uploads.clone()).filter(|(exchange, _)| !refusals.contains(&exchange.reply));
 
         if let AttemptResult::Receipted(end) = record.attempt_result {
             let start = exchanges.map(|exchange| exchange.start).min()?;

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -66,8 +67,8 @@ struct PhoneTransport {
     bytes_per_second: f64,
     started_at: Instant,
     last_byte_at: Arc<Mutex<Instant>>,
-    /// The phone's upload, and whether more than one request has named it.
-    held: tokio::sync::Mutex<Option<(Upload, bool)>>,
+    /// The phone's upload, and how many requests other than admission probes have named it.
+    held: tokio::sync::Mutex<Option<(Upload, usize)>>,
     phase: watch::Sender<Phase>,
 }
 
@@ -125,7 +126,8 @@ impl Transport for PhoneTransport {
         let Some(base_url) = uri.strip_suffix(&self.fleet.placeholder.ticket.build_path()) else {
             return self.http.send(request).await;
         };
-        let upload = self.hold_upload().await;
+        let is_probe = (request.headers().get(CONTENT_LENGTH)).is_some_and(|length| length == "1");
+        let upload = self.hold_upload(usize::from(!is_probe)).await;
         let request = self.substitute_upload(request, base_url, &upload.prepared);
         let (head, body) = self.http.send(request).await?.into_parts();
         let chunks: Result<Vec<_>, _> = body.try_collect().await;
@@ -137,7 +139,7 @@ impl Transport for PhoneTransport {
         let problem = serde_json::from_slice::<Problem>(&body);
         if problem.is_ok_and(|problem| problem.code == ErrorCode::Overloaded) {
             self.fleet.refusal_count.fetch_add(1, Ordering::Relaxed);
-            if let Some((upload, _)) = self.held.lock().await.take_if(|held| !held.1) {
+            if let Some((upload, _)) = self.held.lock().await.take_if(|held| held.1 <= 1) {
                 self.fleet.stock.add_upload(upload);
                 self.phase.send_replace(Phase::Waiting);
             }
@@ -148,16 +150,16 @@ impl Transport for PhoneTransport {
 }
 
 impl PhoneTransport {
-    async fn hold_upload(&self) -> Upload {
+    async fn hold_upload(&self, request_count: usize) -> Upload {
         let mut held = self.held.lock().await;
-        if let Some((upload, is_repeated)) = &mut *held {
-            *is_repeated = true;
+        if let Some((upload, total_count)) = &mut *held {
+            *total_count += request_count;
             return upload.clone();
         }
         let Some(upload) = self.fleet.stock.take_upload().await else {
             return pending().await;
         };
-        *held = Some((upload.clone(), false));
+        *held = Some((upload.clone(), request_count));
         self.phase.send_replace(Phase::Uploading);
         upload
     }

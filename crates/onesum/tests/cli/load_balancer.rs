@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use onesum_client::{Client, MemoryDevice, ROUTE_HEADER, SubmitOptions, Wait, prepare_upload};
+use onesum_client::{
+    Client, GROUP_HEADER, MemoryDevice, ROUTE_HEADER, SubmitOptions, Wait, prepare_upload,
+};
 use onesum_cluster::{Cluster, Enroller, InitOptions};
 use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber, api};
 use onesum_testing::wait_until_async;
@@ -197,17 +199,84 @@ async fn haproxy_keeps_uploads_in_their_zone_until_a_refusal_or_the_loss_of_its_
 #[tokio::test(flavor = "multi_thread")]
 async fn nginx_keeps_uploads_in_their_zone_until_a_refusal_or_the_loss_of_its_aggregator() {
     let mut balanced = BalancedCluster::start(build_options(2)).await;
+    let _nginx = start_nginx(&mut balanced, ["down", "", "down"]);
+    check_zone_of_second_aggregator(&mut balanced).await;
+}
+
+/// Puts nginx in HAProxy's place. `states` are the values of `ONESUM_REMOTE_0..2`.
+fn start_nginx(balanced: &mut BalancedCluster, states: [&str; 3]) -> Nginx {
     let mut config = NGINX_CONFIG.replace("${ONESUM_AGGREGATOR_NAME}", "localhost");
     for (index, url) in balanced.cluster.get_aggregator_urls().iter().enumerate() {
-        let state = if index == 1 { "" } else { "down" };
         config = config
             .replace(&format!("${{ONESUM_AGGREGATOR_{index}}}"), url.authority())
-            .replace(&format!("${{ONESUM_REMOTE_{index}}}"), state);
+            .replace(&format!("${{ONESUM_REMOTE_{index}}}"), states[index]);
     }
     let nginx = Nginx::start(balanced.cluster.get_directory(), &config, 1).unwrap();
     balanced.url = nginx.url.origin().ascii_serialization();
     balanced.client = balanced.workspace.build_client(vec![nginx.url.clone()]);
-    check_zone_of_second_aggregator(&mut balanced).await;
+    nginx
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_balancers_send_a_group_to_one_aggregator_until_a_refusal() {
+    let mut balanced = BalancedCluster::start(build_options(2)).await;
+    check_groups(&balanced).await;
+    let _nginx = start_nginx(&mut balanced, [""; 3]);
+    check_groups(&balanced).await;
+}
+
+async fn check_groups(balanced: &BalancedCluster) {
+    let round = balanced.client.fetch_open_round().await.unwrap().round;
+    let http_client = build_http_client(balanced.client.trust());
+    let base_url = balanced.url.clone() + &balanced.client.trust().build_base_path().unwrap();
+    // An upload without an entry is refused by the aggregator that it reaches, which counts that.
+    let send_upload = async |group: u32, route: u32| {
+        let path = api::build_update_path(round.number(), balanced.enroller.enroll_device().id());
+        let request = http_client.put(format!("{base_url}{path}"));
+        let request = request
+            .header(GROUP_HEADER, group)
+            .header(ROUTE_HEADER, route);
+        let problem: api::Problem = request.send().await.unwrap().json().await.unwrap();
+        format!(
+            "onesum_error_replies_total{{code=\"{}\"",
+            <&str>::from(problem.code)
+        )
+    };
+    let metric = &send_upload(0, 0).await;
+    let count_aggregators = async |group_count: u32, route: u32| {
+        let earlier = fetch_metric_values(&http_client, &balanced.cluster, metric).await;
+        for index in 0..100 {
+            send_upload(index % group_count, route).await;
+        }
+        let later = fetch_metric_values(&http_client, &balanced.cluster, metric).await;
+        (earlier.iter().zip(&later))
+            .filter(|(earlier, later)| earlier < later)
+            .count()
+    };
+    // A health check that fails on a loaded host moves a group.
+    for (group_count, route, expected_count) in [(1, 0, 1), (100, 0, 3), (1, 1, 3)] {
+        wait_until_async(
+            "the uploads reach as many aggregators as expected",
+            async || count_aggregators(group_count, route).await == expected_count,
+        )
+        .await;
+    }
+}
+
+/// Returns each aggregator's value of the metric that starts with `prefix`.
+async fn fetch_metric_values(
+    http_client: &reqwest::Client,
+    cluster: &Cluster,
+    prefix: &str,
+) -> Vec<u32> {
+    let mut values = Vec::new();
+    for url in cluster.get_aggregator_urls() {
+        let response = http_client.get(url.join("/metrics").unwrap()).send().await;
+        let metrics = response.unwrap().text().await.unwrap();
+        let line = metrics.lines().find(|line| line.starts_with(prefix));
+        values.push(line.unwrap().rsplit(' ').next().unwrap().parse().unwrap());
+    }
+    values
 }
 
 async fn check_zone_of_second_aggregator(balanced: &mut BalancedCluster) {
@@ -220,20 +289,9 @@ async fn check_zone_of_second_aggregator(balanced: &mut BalancedCluster) {
         ..
     } = balanced;
     let round = client.fetch_open_round().await.unwrap().round;
-    let (http_client, urls) = (
-        build_http_client(client.trust()),
-        cluster.get_aggregator_urls(),
-    );
-    let fetch_counts = async |prefix: &str| {
-        let mut counts = Vec::<u32>::new();
-        for url in &urls {
-            let response = http_client.get(url.join("/metrics").unwrap()).send().await;
-            let metrics = response.unwrap().text().await.unwrap();
-            let line = metrics.lines().find(|line| line.starts_with(prefix));
-            counts.push(line.unwrap().rsplit(' ').next().unwrap().parse().unwrap());
-        }
-        counts
-    };
+    let http_client = build_http_client(client.trust());
+    let fetch_counts =
+        async |prefix: &str| fetch_metric_values(&http_client, cluster, prefix).await;
     let submit_update = async || {
         let device = Arc::new(MemoryDevice::new(enroller.enroll_device()));
         let options = SubmitOptions::default();
@@ -249,7 +307,8 @@ async fn check_zone_of_second_aggregator(balanced: &mut BalancedCluster) {
         let device = MemoryDevice::new(enroller.enroll_device());
         let upload = prepare_upload(&device, &round, &[1, 2]).unwrap();
         let path = client.trust().build_base_path().unwrap() + &upload.ticket.build_path();
-        let request = http_client.put(format!("{url}{path}"));
+        let request =
+            (http_client.put(format!("{url}{path}"))).header(GROUP_HEADER, rand::random::<u32>());
         let response = request.header(ROUTE_HEADER, route).send().await.unwrap();
         let code: &str = response.json::<api::Problem>().await.unwrap().code.into();
         fetch_counts(&format!("onesum_error_replies_total{{code=\"{code}\"")).await

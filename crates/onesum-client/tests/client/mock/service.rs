@@ -1,6 +1,7 @@
 //! The HTTP API of an honest aggregator.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ pub struct State {
     pub witnesses: Vec<Witness>,
     /// Asks devices for a confirmation, whose request gets `not_found`.
     pub confirmation_nonce: Option<Digest>,
+    pub upload_group_count: Option<NonZeroU32>,
     pub members: HashMap<(RoundNumber, DeviceId), Entry>,
     /// The partial body at each node.
     pub prefixes: HashMap<(usize, Digest), Vec<u8>>,
@@ -53,6 +55,7 @@ impl State {
             ratchet_id: 0,
             witnesses: Vec::new(),
             confirmation_nonce: None,
+            upload_group_count: None,
             members: HashMap::new(),
             prefixes: HashMap::new(),
             models: HashMap::new(),
@@ -262,8 +265,10 @@ impl Mock {
     pub fn describe_open_round(&self) -> Vec<u8> {
         let (round, remaining) = self.state.lock().locate_open_round();
         let confirmation_nonce = self.state.lock().confirmation_nonce;
+        let upload_group_count = self.state.lock().upload_group_count;
         let current = CurrentRound {
             policy_version: 0,
+            upload_group_count,
             confirmation_nonce,
             round,
             duration_ms: ROUND_DURATION.as_millis() as u64,
