@@ -143,6 +143,7 @@ impl<'a> UploadAttempt<'a> {
             round: self.id.round,
             executor: self.update.executor,
             runs: &self.update.runs,
+            syndromes: &self.update.syndromes,
             total,
             noise: collect_buffer(noise.iter().map(|value| (*value).into())),
         }

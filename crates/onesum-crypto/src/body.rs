@@ -4,6 +4,7 @@
 //! the projection matrix at a time. All of it runs in constant time.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::buffer::Buffer;
 use crate::carry::{add_symbols, compute_encoded_size, compute_syndrome, encode_symbols};
@@ -11,12 +12,16 @@ use crate::clipping::widen_values;
 use crate::constant_time::declassify;
 use crate::executor::Executor;
 use crate::layout::Layout;
+use crate::modular::Modulus;
 use crate::packing::{Encoder, Segment};
 use crate::prime::Prime;
 use crate::round::RoundParameters;
 use crate::shares::ShareSum;
 use crate::simd::dispatch;
-use crate::tile::{TILE_LENGTH, TILE_SIZE, Tile, pack_tile};
+use crate::tile::{TILE_LENGTH, TILE_SIZE, Tile, pack_tile, prefetch_tile};
+
+/// The canonical symbols of one run, without pads. They are as secret as the run.
+pub(crate) type Syndrome = Arc<Buffer<u32>>;
 
 /// Computes `a_b * k` for one key.
 pub(crate) struct Mask<'a> {
@@ -59,6 +64,8 @@ pub struct BodyGenerator<'a, T = i32> {
     pub(crate) round: RoundParameters,
     pub(crate) executor: Executor,
     pub(crate) runs: &'a [&'a [T]],
+    /// From [`compute_syndromes`] of `runs`.
+    pub(crate) syndromes: &'a [Syndrome],
     /// The sum over all seeds.
     pub(crate) total: ShareSum,
     /// By block.
@@ -141,19 +148,18 @@ impl<T: Copy + Into<i64> + Sync> BodyGenerator<'_, T> {
         let layout = &self.round.layout;
         let (mask, encoder) = (
             Mask::new(&self.round, &self.total.key),
-            Encoder::new(layout),
+            Encoder::new(layout, 8 * size_of::<T>() as u32),
         );
-        let mut digits = Buffer::<Tile>::new(stripes.len() * layout.prime_count);
+        let digit_count = encoder.count_digits();
+        let mut digits = Buffer::<Tile>::new(stripes.len() * digit_count);
         let executor = self.executor;
         let stripes_per_job = executor.get_job_length(stripes.len(), 1);
         let primes_per_job = executor.get_job_length(layout.prime_count, 1);
         for block_index in 0..layout.block_count {
             let jobs = (stripes.clone().step_by(stripes_per_job))
-                .zip(digits.chunks_mut(stripes_per_job * layout.prime_count));
+                .zip(digits.chunks_mut(stripes_per_job * digit_count));
             executor.run_jobs(jobs, |(first_index, digits)| {
-                for (stripe_index, digits) in
-                    (first_index..).zip(digits.chunks_mut(layout.prime_count))
-                {
+                for (stripe_index, digits) in (first_index..).zip(digits.chunks_mut(digit_count)) {
                     let read_slot = |slot_index, segment: &mut Segment| {
                         self.read_segment(
                             layout.get_run_index(block_index, slot_index),
@@ -179,11 +185,12 @@ impl<T: Copy + Into<i64> + Sync> BodyGenerator<'_, T> {
                     mask.write_block(block_index, *prime, &mut residues);
                     let inputs = residues.as_chunks_mut().0[stripes.clone()]
                         .iter_mut()
-                        .zip(digits.chunks(layout.prime_count));
-                    for ((tile, digits), output) in inputs.zip(outputs) {
-                        encoder.add_digits(*prime, digits, tile);
-                        dispatch!(|_simd| pack_tile(tile, output));
-                    }
+                        .zip(digits.chunks(digit_count));
+                    dispatch!(|simd| for ((tile, digits), output) in inputs.zip(outputs) {
+                        prefetch_tile(output);
+                        encoder.add_digits(Modulus::new(simd, *prime), digits, tile);
+                        pack_tile(tile, output);
+                    });
                 }
             });
         }
@@ -191,12 +198,24 @@ impl<T: Copy + Into<i64> + Sync> BodyGenerator<'_, T> {
 
     fn write_syndromes(&self, bytes: &mut [u8]) {
         let length = self.round.layout.syndrome_length;
-        let jobs = (self.runs.iter().zip(self.total.pads.chunks(length)))
-            .zip(bytes.chunks_mut(compute_encoded_size(length)));
-        self.executor.run_jobs(jobs, |((run, pads), bytes)| {
-            let mut symbols = compute_syndrome(run, length);
+        let mut symbols = Buffer::new(length);
+        for ((syndrome, pads), bytes) in (self.syndromes.iter().zip(self.total.pads.chunks(length)))
+            .zip(bytes.chunks_mut(compute_encoded_size(length)))
+        {
+            symbols.copy_from_slice(syndrome);
             add_symbols(&mut symbols, pads);
             encode_symbols(&symbols, bytes);
-        });
+        }
     }
+}
+
+/// Returns the syndrome of each coded run. They are independent of the round.
+pub(crate) fn compute_syndromes<T: Copy + Into<i64> + Sync>(
+    executor: Executor,
+    layout: &Layout,
+    runs: &[&[T]],
+) -> Vec<Syndrome> {
+    executor.run_jobs(runs.iter().take(layout.coded_run_count()), |run| {
+        Arc::new(compute_syndrome(run, layout.syndrome_length))
+    })
 }

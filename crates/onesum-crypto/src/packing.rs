@@ -1,21 +1,25 @@
 //! Converts one stripe of a block between its slots and the residues of `m = pack(x, e)`.
 //!
-//! Both directions pass through base-2^30 digits of `m + bias`, where the bias makes every field
-//! unsigned. So the cost depends on the number of primes, and not on the number of slots.
+//! Both directions pass through digits of `m + bias`, where the bias makes every field unsigned. So
+//! the cost depends on the number of primes, and not on the number of slots.
 
 use num_bigint::BigUint;
 
 use crate::layout::Layout;
+use crate::linear_combination::LinearCombination;
 use crate::modular::Modulus;
 use crate::prime::Prime;
-use crate::simd::dispatch;
-use crate::tile::{MAX_TERM_COUNT, RESIDUE_BITS, RESIDUE_MASK, TILE_LENGTH, Tile, add_combination};
+use crate::simd::{Simd, dispatch};
+use crate::tile::{RESIDUE_BITS, RESIDUE_MASK, TILE_LENGTH, Tile};
 
 /// One stripe of one run.
 pub(crate) type Segment = [i64; TILE_LENGTH];
 
 /// Holds any noise value that a proof permits. The modulus leaves at least 19 bits above the slots.
 const NOISE_BITS: u32 = 16;
+
+/// The products that the decoder adds before it splits off their carries.
+const MAX_TERM_COUNT: usize = 11;
 
 fn list_fields(layout: &Layout) -> Vec<Field> {
     Field::list_all(layout.slot_count, layout.slot_bits, NOISE_BITS)
@@ -29,60 +33,76 @@ fn compute_bias(fields: &[Field]) -> BigUint {
 }
 
 /// Computes the residues of a message, in constant time.
+///
+/// Its digits have 32 bits, and skip the bits between fields.
 pub(crate) struct Encoder {
     fields: Vec<Field>,
-    /// For each prime, `-bias * 2^32` and the `2^(30 * digit + 32)`.
-    factors: Vec<(u32, Vec<u32>)>,
+    /// The position in the message of each digit's lowest bit.
+    digit_positions: Vec<u32>,
+    /// By prime.
+    combinations: Vec<LinearCombination>,
 }
 
 impl Encoder {
-    pub fn new(layout: &Layout) -> Self {
-        Self::with_fields(layout.primes(), list_fields(layout))
+    /// The values of the runs must fit `value_bits`, with their sign.
+    pub fn new(layout: &Layout, value_bits: u32) -> Self {
+        let mut fields = list_fields(layout);
+        for field in &mut fields[..layout.slot_count] {
+            field.width = field.width.min(value_bits);
+        }
+        Self::with_fields(layout.primes(), fields)
     }
 
     pub fn with_fields(primes: &[Prime], fields: Vec<Field>) -> Self {
-        let scaled_bias = compute_bias(&fields) << 32;
-        let compute_factors = |prime: &Prime| {
-            let remainder: BigUint = &scaled_bias % prime.value;
-            let powers = std::iter::successors(Some(prime.reduce(1 << 32)), |power| {
-                Some(prime.multiply(*power, 1 << RESIDUE_BITS))
-            });
-            (
-                prime.value - remainder.iter_u32_digits().sum::<u32>(),
-                powers.take(primes.len()).collect(),
-            )
+        let (mut digit_positions, mut position) = (Vec::new(), 0);
+        for field in &fields {
+            position = field.start.max(position);
+            while position <= field.sign_position() {
+                digit_positions.push(position);
+                position += u32::BITS;
+            }
+        }
+        let bias = compute_bias(&fields);
+        let build_combination = |prime: &Prime| {
+            let reduce_scaled = |value: BigUint| {
+                ((value << 32_u32) % prime.value)
+                    .iter_u32_digits()
+                    .sum::<u32>()
+            };
+            let powers = (digit_positions.iter()).map(|position| BigUint::from(1_u8) << position);
+            let constant = (prime.value - reduce_scaled(bias.clone())) % prime.value;
+            LinearCombination::new(*prime, constant, &Vec::from_iter(powers.map(reduce_scaled)))
         };
         Self {
-            factors: primes.iter().map(compute_factors).collect(),
+            combinations: primes.iter().map(build_combination).collect(),
+            digit_positions,
             fields,
         }
     }
 
-    /// Writes `P` tiles of `digits`. `read_segment` supplies slots 0 to `L - 1`, and the noise as slot `L`.
+    /// Counts the tiles of one stripe's digits.
+    pub fn count_digits(&self) -> usize {
+        self.digit_positions.len()
+    }
+
+    /// Writes one stripe's `digits`. `read_segment` supplies slots 0 to `L - 1`, and the noise as slot `L`.
     pub fn write_digits(&self, read_segment: impl Fn(usize, &mut Segment), digits: &mut [Tile]) {
         let mut segment = [0; TILE_LENGTH];
-        digits.as_flattened_mut().fill(0);
         for (slot_index, field) in self.fields.iter().enumerate() {
             read_segment(slot_index, &mut segment);
-            dispatch!(|_simd| field.insert_values(&segment, digits));
+            for (&position, digit) in self.digit_positions.iter().zip(&mut *digits) {
+                if field.start < position + u32::BITS && position <= field.sign_position() {
+                    dispatch!(|_simd| field.insert_values(&segment, position, digit));
+                }
+            }
         }
     }
 
-    /// Adds the message that `digits` hold to its canonical `residues` modulo `prime`.
-    pub fn add_digits(&self, prime: Prime, digits: &[Tile], residues: &mut Tile) {
-        let (constant, factors) = &self.factors[prime.index];
-        let groups = digits
-            .chunks(MAX_TERM_COUNT)
-            .zip(factors.chunks(MAX_TERM_COUNT));
-        for ((digits, factors), constant) in groups.zip([*constant, 0]) {
-            dispatch!(|simd| add_combination(
-                Modulus::new(simd, prime),
-                residues,
-                constant,
-                digits,
-                factors
-            ));
-        }
+    /// Adds the message that `digits` hold to its canonical `residues`. It requests the digits of the
+    /// next stripe, if they follow in memory.
+    #[inline(always)]
+    pub fn add_digits<S: Simd>(&self, modulus: Modulus<S>, digits: &[Tile], residues: &mut Tile) {
+        self.combinations[modulus.prime.index].add_to_tile(modulus, digits, residues);
     }
 }
 
@@ -213,7 +233,7 @@ impl Field {
         self.start + self.width - 1
     }
 
-    /// Lists each digit that shares bits with the field, with the position of the first shared bit
+    /// Lists each base-2^30 digit that shares bits with the field, with the position of the first shared bit
     /// within the digit and within the field.
     #[inline(always)]
     fn list_overlaps(self) -> impl Iterator<Item = (usize, u32, u32)> {
@@ -227,14 +247,18 @@ impl Field {
         })
     }
 
+    /// Writes the field's bits of the `digit` at `position`. The field that has a digit's lowest bit
+    /// must be the first to write it.
     #[inline(always)]
-    fn insert_values(self, values: &Segment, digits: &mut [Tile]) {
-        let bias = 1_u64 << (self.width - 1);
-        for (index, digit_offset, field_offset) in self.list_overlaps() {
-            for (digit, value) in digits[index].iter_mut().zip(values) {
-                *digit |= ((bias.wrapping_add_signed(*value) >> field_offset) as u32)
-                    << digit_offset
-                    & RESIDUE_MASK;
+    fn insert_values(self, values: &Segment, position: u32, digit: &mut Tile) {
+        let (bias, pairs) = (1_u64 << (self.width - 1), digit.iter_mut().zip(values));
+        if let Some(offset) = position.checked_sub(self.start) {
+            for (digit, value) in pairs {
+                *digit = (bias.wrapping_add_signed(*value) >> offset) as u32;
+            }
+        } else {
+            for (digit, value) in pairs {
+                *digit |= (bias.wrapping_add_signed(*value) as u32) << (self.start - position);
             }
         }
     }
@@ -250,6 +274,57 @@ impl Field {
         let mask = (u64::MAX >> (u64::BITS - self.width)).cast_signed();
         for value in values {
             *value = (*value & mask).wrapping_sub(1 << (self.width - 1));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use num_bigint::BigInt;
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::ring::Degree;
+
+    #[test]
+    fn digits_skip_unused_bits_and_give_the_residues_of_the_message() {
+        let (mut rng, primes) = (StdRng::seed_from_u64(1), Degree::N32768.list_primes());
+        for (slot_count, slot_bits, value_bits, expected_digit_count) in [
+            (10, 51, 32, 11),
+            (10, 51, 51, 17),
+            (9, 63, 63, 19),
+            (12, 33, 32, 13),
+            (12, 32, 32, 13),
+            (45, 11, 11, 16),
+        ] {
+            let mut fields = Field::list_all(slot_count, slot_bits, NOISE_BITS);
+            (fields[..slot_count].iter_mut()).for_each(|field| field.width = value_bits);
+            let segments = Vec::from_iter(fields.iter().map(|field| {
+                let max_value = (1_i64 << (field.width - 1)) - 1;
+                let mut segment: Segment =
+                    std::array::from_fn(|_| rng.random_range(!max_value..=max_value));
+                segment[..2].copy_from_slice(&[!max_value, max_value]);
+                segment
+            }));
+            let encoder = Encoder::with_fields(primes, fields.clone());
+            assert_eq!(encoder.count_digits(), expected_digit_count);
+            let mut digits = vec![[u32::MAX; TILE_LENGTH]; expected_digit_count];
+            encoder.write_digits(|index, segment| *segment = segments[index], &mut digits);
+            let messages: [BigInt; TILE_LENGTH] = std::array::from_fn(|index| {
+                let terms = segments.iter().zip(&fields);
+                (terms.map(|(segment, field)| BigInt::from(segment[index]) << field.start)).sum()
+            });
+            for &prime in primes {
+                let mut residues = [0; TILE_LENGTH];
+                dispatch!(|simd| encoder.add_digits(
+                    Modulus::new(simd, prime),
+                    &digits,
+                    &mut residues
+                ));
+                for (message, residue) in messages.iter().zip(residues) {
+                    assert_eq!((message - residue) % prime.value, BigInt::ZERO);
+                }
+            }
         }
     }
 }

@@ -124,6 +124,7 @@ pub fn commit_unchecked<'a>(table: &'a CommitmentTable, values: &'a [i32]) -> Co
         executor: Executor::CurrentThread,
         table,
         runs,
+        syndromes: wide.syndromes,
         points: wide.points,
         digests: wide.digests,
     }

@@ -9,6 +9,7 @@ use curve25519_dalek::Scalar;
 use subtle::Choice;
 use zeroize::Zeroizing;
 
+use crate::body::{Syndrome, compute_syndromes};
 use crate::buffer::{Buffer, collect_buffer};
 use crate::cache::Cache;
 use crate::clipping::{clip_run, sum_squares};
@@ -186,6 +187,7 @@ pub struct CommittedUpdate<'a> {
     /// It also masks and proves each attempt.
     pub(crate) executor: Executor,
     pub(crate) runs: Vec<&'a [i32]>,
+    pub(crate) syndromes: Vec<Syndrome>,
     pub(crate) points: Buffer<Point>,
     /// For each packed run.
     pub(crate) digests: Buffer<[u8; 32]>,
@@ -222,7 +224,7 @@ impl<'a> CommittedUpdate<'a> {
     }
 
     /// For load generators: takes each packed run `g` from `pool[choose_index(g)]`, with no group
-    /// operation and no copy of a value.
+    /// operation, no transform and no copy of a value.
     ///
     /// With a joint bound, the caller must ensure that every such combination is within it.
     ///
@@ -240,7 +242,10 @@ impl<'a> CommittedUpdate<'a> {
             );
             let rows = index * layout.rows_per_run()..(index + 1) * layout.rows_per_run();
             let (runs, _) = layout.locate_row(rows.start);
-            update.runs[runs.clone()].copy_from_slice(&source.runs[runs]);
+            update.runs[runs.clone()].copy_from_slice(&source.runs[runs.clone()]);
+            if let Some(syndromes) = source.syndromes.get(runs.clone()) {
+                update.syndromes[runs].clone_from_slice(syndromes);
+            }
             update.points[rows.clone()].copy_from_slice(&source.points[rows]);
             update.digests[index] = source.digests[index];
         }
@@ -275,6 +280,7 @@ impl<'a> CommittedUpdate<'a> {
             table,
             executor,
             points: table.commit_runs(executor, &runs, randomness),
+            syndromes: compute_syndromes(executor, &table.layout, &runs),
             digests,
             runs,
         }

@@ -3,6 +3,7 @@
 use rand::prelude::*;
 
 use super::harness::*;
+use crate::body::compute_syndromes;
 use crate::buffer::Buffer;
 use crate::executor::Executor;
 use crate::shares::{Share, ShareSum};
@@ -205,6 +206,7 @@ fn max_clients_members_with_three_times_each_bound_sum_exactly() {
                 round,
                 executor: Executor::CurrentThread,
                 runs: &slices,
+                syndromes: &compute_syndromes(Executor::CurrentThread, &layout, &slices),
                 total: total.clone(),
                 noise,
             }

@@ -7,12 +7,13 @@ use super::result::RoundResult;
 use super::round::RoundParameters;
 use crate::buffer::Buffer;
 use crate::keystream::{Keystream, derive_digest};
-use crate::modular::{add_products, scale_residues};
+use crate::modular::{Modulus, add_products, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::packing::{Encoder, Field, Segment};
 use crate::prime::{MAX_DEGREE, PRIME_COUNT, Prime};
 use crate::ring::Degree;
 use crate::sampling::sample_residues;
+use crate::simd::dispatch;
 use crate::tile::{TILE_LENGTH, Tile};
 
 /// `N`.
@@ -34,11 +35,11 @@ impl RoundResult {
         for (&prime, key) in layout.primes().iter().zip(keys.iter_mut()) {
             Degree::N16384.transform_key(prime, &self.key_sum.0, key);
         }
-        let mut digits = Buffer::<Tile>::new(layout.stripe_count() * layout.prime_count);
+        let mut digits = Buffer::<Tile>::new(layout.stripe_count() * encoder.count_digits());
         let [mut block, mut multiplier] = [(); 2].map(|()| Buffer::<u32>::new(DEGREE));
         let mut digests = Vec::new();
         for block_index in 0..layout.block_count {
-            for (stripe_index, digits) in digits.chunks_mut(layout.prime_count).enumerate() {
+            for (stripe_index, digits) in digits.chunks_mut(encoder.count_digits()).enumerate() {
                 let read_slot = |slot_index, segment: &mut Segment| {
                     let row = self.get_row(block_index, slot_index);
                     segment.copy_from_slice(&row[stripe_index * TILE_LENGTH..][..TILE_LENGTH]);
@@ -55,9 +56,9 @@ impl RoundResult {
                 Degree::N16384.multiply_polynomials(prime, &mut block, &keys[prime.index]);
                 block[layout.block_length..].fill(0);
                 for (tile, digits) in
-                    (block.as_chunks_mut().0.iter_mut()).zip(digits.chunks(layout.prime_count))
+                    (block.as_chunks_mut().0.iter_mut()).zip(digits.chunks(encoder.count_digits()))
                 {
-                    encoder.add_digits(prime, digits, tile);
+                    dispatch!(|simd| encoder.add_digits(Modulus::new(simd, prime), digits, tile));
                 }
                 digests.push(derive_digest(
                     "onesum v2 masked sum block",
