@@ -2,11 +2,31 @@
 //!
 //! An ordinary store first reads its cache line from memory, and evicts another.
 
-/// Like `copy_from_slice`.
+#![allow(unsafe_code, reason = "journal/ingest-roofline.md has the gain")]
+
+use std::marker::PhantomData;
+
+/// Completes the current thread's [`copy_non_temporal`] calls when it is dropped. That waits for memory,
+/// so one fence serves many copies.
+#[derive(Default)]
+pub(super) struct StoreFence(PhantomData<*const ()>);
+
 #[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code, reason = "journal/ingest-roofline.md has the gain")]
-pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
-    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+impl Drop for StoreFence {
+    fn drop(&mut self) {
+        // SAFETY: every x86-64 processor has SSE.
+        unsafe { std::arch::x86_64::_mm_sfence() };
+    }
+}
+
+/// Like `copy_from_slice`.
+///
+/// # Safety
+///
+/// Nothing may access `destination` until `_fence` has been dropped.
+#[cfg(target_arch = "x86_64")]
+pub(super) unsafe fn copy_non_temporal(destination: &mut [u8], source: &[u8], _fence: &StoreFence) {
+    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
 
     #[repr(align(64))]
     struct CacheLine([__m128i; 4]);
@@ -24,13 +44,15 @@ pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
             unsafe { _mm_stream_si128(vector, _mm_loadu_si128(bytes.as_ptr().cast())) };
         }
     }
-    // SAFETY: every x86-64 processor has SSE.
-    unsafe { _mm_sfence() };
 }
 
 /// Like `copy_from_slice`.
+///
+/// # Safety
+///
+/// As on x86-64.
 #[cfg(not(target_arch = "x86_64"))]
-pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
+pub(super) unsafe fn copy_non_temporal(destination: &mut [u8], source: &[u8], _fence: &StoreFence) {
     destination.copy_from_slice(source);
 }
 
@@ -44,7 +66,11 @@ mod tests {
         for offset in 0..64 {
             for length in 0..=source.len() {
                 let [mut actual, mut expected] = [[0; 300]; 2];
-                copy_non_temporal(&mut actual[offset..][..length], &source[..length]);
+                let destination = &mut actual[offset..][..length];
+                // SAFETY: the fence is dropped at the end of the statement.
+                unsafe {
+                    copy_non_temporal(destination, &source[..length], &StoreFence::default())
+                };
                 expected[offset..][..length].copy_from_slice(&source[..length]);
                 assert_eq!(actual, expected);
             }
