@@ -1,7 +1,12 @@
-//! The check for revoked TLS certificates that nodes and clients share. A policy names them by serial number.
+//! What nodes and clients share of TLS: the choice of cipher suites, and the check for revoked certificates,
+//! which a policy names by serial number.
+
+mod cipher_suites;
 
 use rustls::pki_types::CertificateDer;
 use rustls::{CertificateError, Error};
+
+pub use crate::cipher_suites::list_fastest_suites;
 
 /// A certificate's serial number: big-endian, with leading zeros.
 pub type SerialNumber = [u8; 20];

@@ -14,7 +14,7 @@ use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::crypto::aws_lc_rs;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -65,7 +65,10 @@ pub(super) fn build_connector(
 }
 
 fn build_tls_config(roots: &Roots, revoked: &[[u8; 20]]) -> Result<ClientConfig, BoxError> {
-    let provider = Arc::new(aws_lc_rs::default_provider());
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: onesum_tls::list_fastest_suites().to_vec(),
+        ..aws_lc_rs::default_provider()
+    });
     let builder = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_safe_default_protocol_versions()?;
     let verifier: Option<Arc<dyn ServerCertVerifier>> = match roots {
