@@ -302,7 +302,7 @@ impl TaskSizes {
         } = *self;
         let (encoded_list, decoded_list) = self.compute_list_bytes(member_count);
 
-        // Beside the spares: two checkpoints, the working sum, and the adder's buffer.
+        // Beside the spares: two checkpoints, and two more that writes to a slow store may still hold.
         let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum;
         let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
         // The checkpoints are freed before the replicas' sums arrive, and the sum is unmasked and encoded.

@@ -273,10 +273,12 @@ fn run_aggregator(
             .for_each(|chunk| validator.update(chunk));
         Ok(validator.finalize()?)
     })?;
-    let (mut scratch, copies) = (MaskedSum::new(round), vec![upload.body.clone(); 8]);
-    let mut adder = parallel::BatchAdder::default();
+    let copies = vec![upload.body.clone(); 8];
+    let mut previous = vec![0; MaskedSum::get_checkpoint_size(round.layout())];
+    MaskedSum::new(round).write_checkpoint(&mut previous);
+    let mut checkpoint = previous.clone();
     measure("add 8 bodies", RUN_COUNT, || {
-        adder.add_bodies(&mut scratch, &copies)
+        parallel::write_next_checkpoint(round, Some(&previous), &copies, &mut checkpoint)
     })?;
 
     let mut member = (MaskedSum::new(round), releases, row_sums);

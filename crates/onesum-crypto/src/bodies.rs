@@ -86,6 +86,18 @@ pub(crate) fn write_sum(
     executor: Executor,
     layout: &Layout,
     sum: &[u8],
+    bodies: &[impl StagedBody],
+    output: &mut [u8],
+) -> Result<(), SumError> {
+    let bodies = Vec::from_iter(bodies.iter().map(|body| body as &dyn StagedBody));
+    write_sum_of_trait_objects(executor, layout, sum, &bodies, output)
+}
+
+/// It is not generic, so that its kernels are compiled with this crate's optimization.
+fn write_sum_of_trait_objects(
+    executor: Executor,
+    layout: &Layout,
+    sum: &[u8],
     bodies: &[&dyn StagedBody],
     output: &mut [u8],
 ) -> Result<(), SumError> {

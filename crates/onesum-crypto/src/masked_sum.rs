@@ -66,22 +66,16 @@ impl MaskedSum {
 
     /// Adds `bodies`, each of which passed a [`crate::BodyValidator`].
     pub fn add_bodies(&mut self, bodies: &[impl StagedBody]) -> Result<(), SumError> {
-        self.add_bodies_on(Executor::CurrentThread, &mut Vec::new(), bodies)
-    }
-
-    /// Writes the new sum to `spare`, and then exchanges the two buffers.
-    pub(crate) fn add_bodies_on(
-        &mut self,
-        executor: Executor,
-        spare: &mut Vec<u8>,
-        bodies: &[impl StagedBody],
-    ) -> Result<(), SumError> {
-        let member_count = self.add_member_count(bodies.len().try_into().unwrap_or(u32::MAX))?;
-        let bodies = Vec::from_iter(bodies.iter().map(|body| body as &dyn StagedBody));
-        spare.resize(self.body.len(), 0);
-        write_sum(executor, &self.round.layout, &self.body, &bodies, spare)?;
-        std::mem::swap(&mut self.body, spare);
-        self.member_count = member_count;
+        let (layout, mut body) = (&self.round.layout, vec![0; self.body.len()]);
+        let member_count = add_body_count(layout, self.member_count, bodies.len())?;
+        write_sum(
+            Executor::CurrentThread,
+            layout,
+            &self.body,
+            bodies,
+            &mut body,
+        )?;
+        (self.member_count, self.body) = (member_count, body);
         Ok(())
     }
 
@@ -112,7 +106,7 @@ impl MaskedSum {
     /// If `checkpoint` is not [`Self::get_checkpoint_size`] bytes long.
     pub fn write_checkpoint(&self, checkpoint: &mut [u8]) {
         let (header, body) = checkpoint.split_at_mut(CHECKPOINT_HEADER_SIZE);
-        header.copy_from_slice(&self.encode_header());
+        header.copy_from_slice(&encode_header(&self.round, self.member_count));
         body.copy_from_slice(&self.body);
     }
 
@@ -121,10 +115,6 @@ impl MaskedSum {
     pub fn from_checkpoint(round: &RoundParameters, checkpoint: &[u8]) -> Result<Self, SumError> {
         let whole = &CheckpointRange::split(&round.layout, 1)[0];
         Self::new(round).add_range(Executor::CurrentThread, whole, 0, checkpoint)
-    }
-
-    pub(crate) fn encode_header(&self) -> Vec<u8> {
-        [&self.round.digest[..], &self.member_count.to_le_bytes()].concat()
     }
 
     /// Adds `bytes`, which are `range` of a checkpoint, to `self.body` from `offset` on. It checks
@@ -160,8 +150,20 @@ impl MaskedSum {
     }
 
     fn add_member_count(&self, count: u32) -> Result<u32, MemberCountError> {
-        let total_count = self.member_count.saturating_add(count);
-        self.round.layout.shape.check_member_count(total_count)?;
-        Ok(total_count)
+        add_body_count(&self.round.layout, self.member_count, count as usize)
     }
+}
+
+pub(crate) fn encode_header(round: &RoundParameters, member_count: u32) -> Vec<u8> {
+    [&round.digest[..], &member_count.to_le_bytes()].concat()
+}
+
+pub(crate) fn add_body_count(
+    layout: &Layout,
+    member_count: u32,
+    body_count: usize,
+) -> Result<u32, MemberCountError> {
+    let total_count = member_count.saturating_add(body_count.try_into().unwrap_or(u32::MAX));
+    layout.shape.check_member_count(total_count)?;
+    Ok(total_count)
 }

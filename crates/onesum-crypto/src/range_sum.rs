@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::layout::Layout;
-use crate::masked_sum::{CHECKPOINT_HEADER_SIZE, MaskedSum};
+use crate::masked_sum::{CHECKPOINT_HEADER_SIZE, MaskedSum, encode_header};
 use crate::round::RoundParameters;
 use crate::tile::TILE_SIZE;
 
@@ -55,7 +55,8 @@ impl RangeSum {
 
     /// Returns the range's bytes in the checkpoint of the whole sum.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let header = &self.sum.encode_header()[..self.range.count_header_bytes()];
+        let header = &encode_header(&self.sum.round, self.sum.member_count)
+            [..self.range.count_header_bytes()];
         [header, &self.sum.body].concat()
     }
 }

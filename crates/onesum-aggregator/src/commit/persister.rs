@@ -198,7 +198,6 @@ impl Persister<'_> {
         // The log may have grown during the addition.
         if !commit.log.can_accept(entries) {
             self.record_conflict(entries.len());
-            self.running_sum.discard_uploads();
             return Ok(None);
         }
         let batches = commit.certified.iter().map(|certified| &certified.batch);

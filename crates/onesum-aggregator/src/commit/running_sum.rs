@@ -1,15 +1,15 @@
 //! One process's running sum of one round, and the blobs that make each commit durable.
 //!
 //! Invariant: `committed` is the sum of exactly the bodies in this process's batches in the log.
-//! A batch is added to a working copy, which is rebuilt from `committed` if the batch is void.
+//! The sum with a further batch is written to another buffer, so a void batch leaves nothing to undo.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_crypto::parallel::BatchAdder;
-use onesum_crypto::{MaskedSum, RoundParameters};
+use onesum_crypto::MaskedSum;
+use onesum_crypto::parallel::write_next_checkpoint;
 use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{build_batch_directory, build_checkpoint_directory};
@@ -68,9 +68,6 @@ pub(super) struct RunningSum {
     process: ProcessId,
     round: RoundNumber,
     committed: Option<WrittenSum>,
-    /// The committed sum, decoded, plus the batch that is being saved.
-    working: Option<MaskedSum>,
-    adder: BatchAdder,
     attempt_count: u64,
     spare_sums: Vec<Arc<BlobBuffer>>,
 }
@@ -82,8 +79,6 @@ impl RunningSum {
             process,
             round: RoundNumber::FIRST,
             committed: None,
-            working: None,
-            adder: BatchAdder::default(),
             attempt_count: 0,
             spare_sums: Vec::new(),
         }
@@ -91,11 +86,10 @@ impl RunningSum {
 
     /// Starts an empty sum if `round` is a new one. The old round's checkpoint stays for the finalizer.
     fn enter_round(&mut self, round: RoundNumber) {
-        if std::mem::replace(&mut self.round, round) != round {
-            self.working = None;
-            if let Some(sum) = self.committed.take() {
-                self.keep_spare(sum.buffer);
-            }
+        if std::mem::replace(&mut self.round, round) != round
+            && let Some(sum) = self.committed.take()
+        {
+            self.keep_spare(sum.buffer);
         }
     }
 
@@ -111,25 +105,16 @@ impl RunningSum {
             .take_buffer(sum_size)
             .map_err(AggregatorError::Staging)?;
         let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
-        let (working, mut adder) = (self.working.take(), std::mem::take(&mut self.adder));
         let (parameters, moved_batches) = (round.to_parameters(), std::mem::take(batches));
         let addition = run_blocking(move || {
-            let add_bodies = || {
-                let mut sum = match working {
-                    Some(sum) => sum,
-                    None => decode_sum(&parameters, committed.as_deref())?,
-                };
-                let bodies = Vec::from_iter(moved_batches.iter().flat_map(|batch| &batch.uploads));
-                adder.add_bodies(&mut sum, &bodies)?;
-                sum.write_checkpoint(&mut checkpoint);
-                Result::<_>::Ok((Some(sum), checkpoint))
-            };
-            (add_bodies(), adder, moved_batches)
+            let bodies = Vec::from_iter(moved_batches.iter().flat_map(|batch| &batch.uploads));
+            let previous = committed.as_ref().map(|buffer| &buffer[..]);
+            let result = write_next_checkpoint(&parameters, previous, &bodies, &mut checkpoint);
+            (result.map(|()| Arc::new(checkpoint)), moved_batches)
         });
-        let (result, checkpoint);
-        (result, self.adder, *batches) = addition.await;
-        (self.working, checkpoint) = result?;
-        Ok(Arc::new(checkpoint))
+        let result;
+        (result, *batches) = addition.await;
+        Ok(result?)
     }
 
     /// Writes a sum and its `batch_file` to the blob stores, under names that have never been deleted.
@@ -229,16 +214,10 @@ impl RunningSum {
 
     /// Deletes the blobs of a sum that the log does not name, and that no transaction in flight can make it name.
     pub fn discard_checkpoint(&mut self, stored: StoredSum) {
-        self.discard_uploads();
         self.keep_spare(stored.sum.buffer);
         for written in [stored.sum.written, stored.batches.0] {
             self.release_blob(written).delete_in_background();
         }
-    }
-
-    /// Undoes the last [`Self::add_uploads`].
-    pub fn discard_uploads(&mut self) {
-        self.working = None;
     }
 
     fn release_blob(&self, written: WrittenCheckpoint) -> SupersededCheckpoint {
@@ -264,11 +243,4 @@ impl RunningSum {
             .and_then(Arc::into_inner)
             .map_or_else(|| BlobBuffer::new(sum_size), Ok)
     }
-}
-
-fn decode_sum(parameters: &RoundParameters, checkpoint: Option<&BlobBuffer>) -> Result<MaskedSum> {
-    Ok(match checkpoint {
-        Some(checkpoint) => MaskedSum::from_checkpoint(parameters, checkpoint)?,
-        None => MaskedSum::new(parameters),
-    })
 }

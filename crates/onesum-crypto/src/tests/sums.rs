@@ -47,29 +47,33 @@ fn a_batch_is_added_whole_or_not_at_all() {
             }),
         )
     };
-    let (mut adder, mut sum) = (
-        parallel::BatchAdder::default(),
-        MaskedSum::new(&fixture.round),
-    );
-    adder.add_bodies(&mut sum, &stage_bodies(size)).unwrap();
+    let mut sum = MaskedSum::new(&fixture.round);
+    sum.add_bodies(&stage_bodies(size)).unwrap();
     let expected = encode_checkpoint(&sum_bodies(&fixture.round, &uploads));
     assert!(encode_checkpoint(&sum) == expected);
+    let mut checkpoint = vec![0xff; expected.len()];
+    let mut write_checkpoint = |previous, last_size| {
+        let bodies = stage_bodies(last_size);
+        parallel::write_next_checkpoint(&fixture.round, previous, &bodies, &mut checkpoint)
+            .map(|()| checkpoint.clone())
+    };
+    assert!(write_checkpoint(None, size).unwrap() == expected);
     for last_size in [0, fixture.layout.tiles_size() - 1, size - 1] {
-        let result = adder.add_bodies(&mut sum, &stage_bodies(last_size));
-        assert!(
-            matches!(result, Err(SumError::Read { body_index: 4, .. })),
-            "{result:?}"
-        );
+        for result in [
+            sum.add_bodies(&stage_bodies(last_size)),
+            write_checkpoint(Some(&expected), last_size).map(drop),
+        ] {
+            assert!(
+                matches!(result, Err(SumError::Read { body_index: 4, .. })),
+                "{result:?}"
+            );
+        }
         assert!(encode_checkpoint(&sum) == expected);
     }
-    adder.add_bodies(&mut sum, &stage_bodies(size)).unwrap();
-    assert!(
-        encode_checkpoint(&sum)
-            == encode_checkpoint(&sum_bodies(
-                &fixture.round,
-                &[uploads.clone(), uploads].concat()
-            ))
-    );
+    sum.add_bodies(&stage_bodies(size)).unwrap();
+    let twice = sum_bodies(&fixture.round, &[uploads.clone(), uploads.clone()].concat());
+    assert!(encode_checkpoint(&sum) == encode_checkpoint(&twice));
+    assert!(write_checkpoint(Some(&expected), size).unwrap() == encode_checkpoint(&twice));
 }
 
 #[test]
@@ -107,6 +111,21 @@ fn a_sum_refuses_other_rounds_and_excess_members() {
     assert!(matches!(
         sum.add_bodies(&[&body]),
         Err(SumError::MemberCount(_))
+    ));
+    let extend_checkpoint = |round, previous| {
+        parallel::write_next_checkpoint(round, Some(previous), &[&body], &mut expected.clone())
+    };
+    assert!(matches!(
+        extend_checkpoint(&other_round, &expected),
+        Err(SumError::Round)
+    ));
+    assert!(matches!(
+        extend_checkpoint(&fixture.round, &expected),
+        Err(SumError::MemberCount(_))
+    ));
+    assert!(matches!(
+        extend_checkpoint(&fixture.round, &expected[1..]),
+        Err(SumError::Encoding("size"))
     ));
     assert!(matches!(
         sum.add_sum(&sum.clone()),
@@ -192,11 +211,11 @@ fn parallel_operations_match_at_full_size() {
         41,
         RoundSums::add_sums,
     );
-    let mut sum = MaskedSum::new(&fixture.round);
-    parallel::BatchAdder::default()
-        .add_bodies(&mut sum, &[&upload.body; 41])
+    let mut checkpoint = vec![0; MaskedSum::get_checkpoint_size(&layout)];
+    parallel::write_next_checkpoint(&fixture.round, None, &[&upload.body; 41], &mut checkpoint)
         .unwrap();
-    assert!(encode_checkpoint(&sum) == encode_checkpoint(&sums.masked));
+    assert!(checkpoint == encode_checkpoint(&sums.masked));
+    let sum = MaskedSum::from_checkpoint(&fixture.round, &checkpoint).unwrap();
     let result = parallel::unmask(&sum, &sums.releases, 41, &sums.row_sums).unwrap();
     assert!(result.bytes == sums.unmask().bytes);
     let verified = parallel::verify_result(&layout, &result.certified, &result.bytes).unwrap();
