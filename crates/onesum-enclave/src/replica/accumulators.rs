@@ -1,6 +1,7 @@
 //! Which rounds have an accumulator. Any can be rebuilt, so all tasks share a bounded memory.
 //!
-//! An open round gets only free memory, and leaves some for closed rounds. A closed round waits for the
+//! An open round gets free memory or that of much smaller open rounds, and leaves some for closed rounds.
+//! A closed round waits for the
 //! release of other closed rounds, and then evicts the rounds that are cheapest to feed again. It prevails
 //! over closed rounds of tasks with higher ids at every replica, so that one of them reaches a quorum.
 
@@ -8,7 +9,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use onesum_protocol::{MemberAccumulator, RoundNumber, TaskId};
+use onesum_crypto::ReplicaSum;
+use onesum_protocol::{MemberAccumulator, Round, RoundNumber, TaskId};
 
 use crate::device_set::DeviceTable;
 use crate::message::Refusal;
@@ -25,12 +27,28 @@ const MIN_HEADROOM_ROUND_COUNT: usize = 4;
 /// A closed round evicts an open one with at most this many members without waiting.
 const MAX_CHEAP_MEMBER_COUNT: usize = 1_000;
 
+/// An open round evicts open rounds that are smaller by this factor. So the rounds that are fed after
+/// their close are small, and a round is fed again only a few times.
+const MIN_EVICTION_RATIO: usize = 4;
+
 /// A closed round waits for this many refusals. One that is not fed during twice as many has stalled.
 const MAX_REFUSAL_COUNT: u8 = 16;
+
+/// The memory of one summed row: a point of four field elements.
+const ROW_BYTES: usize = 160;
 
 pub(super) type Accumulator = MemberAccumulator<DeviceTable>;
 
 pub(super) type RoundId = (TaskId, RoundNumber);
+
+/// Returns the bytes of an accumulator's sums, and those of its table of `member_count` devices.
+pub(super) fn estimate_memory(round: &Round, member_count: usize) -> (usize, usize) {
+    let task = round.task();
+    (
+        ReplicaSum::get_memory_size(&round.to_parameters()) + task.layout().row_count() * ROW_BYTES,
+        DeviceTable::get_memory_size(member_count, task.parameters().max_clients as usize),
+    )
+}
 
 /// No thread holds the lock while it opens seeds.
 #[derive(Default)]
@@ -60,7 +78,11 @@ impl Clone for SharedAccumulator {
 
 #[derive(Default)]
 #[cfg_attr(feature = "testing", derive(Clone))]
-pub(super) struct AccumulatorCache(BTreeMap<RoundId, CacheEntry>);
+pub(super) struct AccumulatorCache {
+    entries: BTreeMap<RoundId, CacheEntry>,
+    /// The members whose seeds were checked instead of fed. They show the size of a round without memory.
+    checked_counts: BTreeMap<RoundId, usize>,
+}
 
 #[derive(Default)]
 #[cfg_attr(feature = "testing", derive(Clone))]
@@ -95,11 +117,17 @@ impl Drop for CacheEntry {
 
 impl AccumulatorCache {
     pub fn get(&self, round_id: RoundId) -> Option<&SharedAccumulator> {
-        self.0.get(&round_id).map(|entry| &entry.accumulator)
+        self.entries.get(&round_id).map(|entry| &entry.accumulator)
     }
 
     pub fn sum_bytes(&self) -> usize {
-        self.0.values().map(|entry| entry.memory_bytes).sum()
+        self.entries.values().map(|entry| entry.memory_bytes).sum()
+    }
+
+    /// Adds to the checked members of `round_id`, which must be a described round.
+    pub fn record_checked_members(&mut self, round_id: RoundId, member_count: usize) {
+        let count = self.checked_counts.entry(round_id).or_default();
+        *count = count.saturating_add(member_count);
     }
 
     /// Lets the round's accumulator grow to `memory_bytes` for `member_count` members, and returns a handle to it.
@@ -109,20 +137,26 @@ impl AccumulatorCache {
         (memory_bytes, member_count): (usize, usize),
         is_closed: bool,
     ) -> Result<SharedAccumulator, Refusal> {
-        let reserved_bytes = self.0.get(&round_id).map_or(0, |entry| entry.memory_bytes);
+        let reserved_bytes = self
+            .entries
+            .get(&round_id)
+            .map_or(0, |entry| entry.memory_bytes);
         let memory_bytes = memory_bytes.max(reserved_bytes);
-        let Some(evicted_ids) = self.choose_evictions(round_id, memory_bytes, is_closed) else {
-            for entry in self.0.values_mut().filter(|_| is_closed) {
+        let member_count =
+            member_count.max(self.checked_counts.get(&round_id).map_or(0, |count| *count));
+        let size = (memory_bytes, member_count);
+        let Some(evicted_ids) = self.choose_evictions(round_id, size, is_closed) else {
+            for entry in self.entries.values_mut().filter(|_| is_closed) {
                 let count = entry.refusal_counts.entry(round_id.0).or_default();
                 *count = count.saturating_add(1);
             }
             return Err(Refusal::AccumulatorsFull);
         };
         self.retain_rounds(|held_id| !evicted_ids.contains(&held_id));
-        for entry in self.0.values_mut().filter(|_| is_closed) {
+        for entry in self.entries.values_mut().filter(|_| is_closed) {
             entry.refusal_counts.remove(&round_id.0);
         }
-        let entry = self.0.entry(round_id).or_default();
+        let entry = self.entries.entry(round_id).or_default();
         (entry.memory_bytes, entry.member_count) = (memory_bytes, member_count);
         if is_closed {
             entry.phase = Phase::Closed;
@@ -132,28 +166,37 @@ impl AccumulatorCache {
     }
 
     pub fn set_phase(&mut self, round_id: RoundId, phase: Phase) {
-        if let Some(entry) = self.0.get_mut(&round_id) {
+        if let Some(entry) = self.entries.get_mut(&round_id) {
             entry.phase = phase;
         }
     }
 
     pub fn retain_rounds(&mut self, is_kept: impl Fn(RoundId) -> bool) {
-        self.0.retain(|round_id, _| is_kept(*round_id));
+        self.entries.retain(|round_id, _| is_kept(*round_id));
+        self.checked_counts.retain(|round_id, _| is_kept(*round_id));
     }
 
     /// Returns the other rounds that must go for `round_id` to have `memory_bytes`, if they all may.
     fn choose_evictions(
         &self,
         round_id: RoundId,
-        memory_bytes: usize,
+        (memory_bytes, member_count): (usize, usize),
         is_closed: bool,
     ) -> Option<Vec<RoundId>> {
-        let others = || self.0.iter().filter(|(held_id, _)| **held_id != round_id);
+        let others = || {
+            self.entries
+                .iter()
+                .filter(|(held_id, _)| **held_id != round_id)
+        };
         let count_refusals = |entry: &CacheEntry| entry.refusal_counts.get(&round_id.0).copied();
         let has_waited =
             others().any(|(_, entry)| count_refusals(entry) >= Some(MAX_REFUSAL_COUNT));
         let must_wait = !has_waited && others().any(|(_, entry)| entry.phase == Phase::Closed);
         let may_evict = |(held_id, entry): &(&RoundId, &CacheEntry)| match entry.phase {
+            Phase::Open if !is_closed => {
+                entry.member_count
+                    <= member_count.saturating_sub(MAX_CHEAP_MEMBER_COUNT) / MIN_EVICTION_RATIO
+            }
             _ if !is_closed => false,
             Phase::Released => true,
             Phase::Open => !must_wait || entry.member_count <= MAX_CHEAP_MEMBER_COUNT,
@@ -166,8 +209,8 @@ impl AccumulatorCache {
         // The last goes first.
         candidates.sort_by_key(|(_, entry)| Reverse((entry.phase, entry.member_count)));
         let needs_headroom = !is_closed
-            && !self.0.contains_key(&round_id)
-            && self.0.len() >= MIN_HEADROOM_ROUND_COUNT;
+            && !self.entries.contains_key(&round_id)
+            && self.entries.len() >= MIN_HEADROOM_ROUND_COUNT;
         let needed_bytes = memory_bytes + HEADROOM_BYTES * usize::from(needs_headroom);
         let fits_without = |evicted_ids: &[RoundId]| {
             let kept = others().filter(|(held_id, _)| !evicted_ids.contains(held_id));
@@ -188,6 +231,7 @@ impl AccumulatorCache {
 #[cfg(test)]
 mod tests {
     use onesum_protocol::Digest;
+    use onesum_protocol::testing::Fixture;
 
     use super::*;
 
@@ -210,7 +254,11 @@ mod tests {
     }
 
     fn list_tasks(cache: &AccumulatorCache) -> Vec<u8> {
-        cache.0.keys().map(|(task_id, _)| task_id.0.0[0]).collect()
+        cache
+            .entries
+            .keys()
+            .map(|(task_id, _)| task_id.0.0[0])
+            .collect()
     }
 
     #[test]
@@ -234,6 +282,43 @@ mod tests {
         cache.set_phase(to_round_id(8), Phase::Released);
         assert!(reserve_third(&mut cache, 9, true));
         assert_eq!(list_tasks(&cache), [5, 7, 9]);
+    }
+
+    #[test]
+    fn open_round_evicts_a_much_smaller_one_once_its_members_are_checked() {
+        let mut cache = AccumulatorCache::default();
+        assert!((2..=4).all(|task_byte| reserve_third(&mut cache, task_byte, false)));
+        for (checked_count, is_admitted) in [(8_999, false), (1, true)] {
+            cache.record_checked_members(to_round_id(1), checked_count);
+            assert_eq!(reserve_third(&mut cache, 1, false), is_admitted);
+        }
+        assert_eq!(list_tasks(&cache), [1, 3, 4]);
+        // While it is being fed, its size is that of its checked members.
+        assert!(reserve_third(&mut cache, 13, false));
+        assert_eq!(list_tasks(&cache), [1, 4, 13]);
+    }
+
+    /// These are the tasks of `scenarios/fleet.toml`, and no phone drops out.
+    #[test]
+    fn fifty_open_rounds_of_400_000_members_fit_together() {
+        let dimensions = [
+            20_000, 4_000, 100_000, 1_000, 20_000, 10_000, 200_000, 2_000, 50_000,
+        ];
+        let rounds = dimensions.map(|dimension| {
+            let fixture = Fixture::with_replica_count(6, |parameters| {
+                (parameters.dimension, parameters.max_clients) = (dimension, 100_000);
+            });
+            fixture.derive_round(RoundNumber::FIRST)
+        });
+        let mut cache = AccumulatorCache::default();
+        for (rank, round) in (1..=50).zip(rounds[..1].iter().chain(rounds[1..].iter().cycle())) {
+            let member_count = 88_900 / usize::from(rank);
+            let (sums_bytes, table_bytes) = estimate_memory(round, member_count);
+            let size = (sums_bytes + table_bytes, member_count);
+            assert!(cache.reserve_memory(to_round_id(rank), size, false).is_ok());
+        }
+        assert_eq!(list_tasks(&cache).len(), 50, "{} bytes", cache.sum_bytes());
+        println!("{} bytes", cache.sum_bytes());
     }
 
     #[test]

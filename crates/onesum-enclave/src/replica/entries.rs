@@ -6,12 +6,11 @@
 
 use std::sync::Arc;
 
-use onesum_crypto::ReplicaSum;
 use onesum_protocol::{
     AppendError, BatchError, BatchSums, BatchView, Digest, MemberSet, RoundNumber, TaskId,
 };
 
-use super::accumulators::{Accumulator, AccumulatorState, SharedAccumulator};
+use super::accumulators::{Accumulator, AccumulatorState, SharedAccumulator, estimate_memory};
 use super::{Answer, Replica, SeedHolder};
 use crate::Workers;
 use crate::device_set::DeviceTable;
@@ -26,9 +25,6 @@ const MAX_THREAD_COUNT: usize = 2;
 
 /// A request uses a second thread only if each has this many members.
 const MIN_MEMBERS_PER_THREAD: usize = 32;
-
-/// The memory of one summed row: a point of four field elements.
-const ROW_BYTES: usize = 160;
 
 impl SharedAccumulator {
     /// Adds all of `batches` if the accumulator holds `prefix`, or none of them.
@@ -87,14 +83,8 @@ impl Replica {
         let model_digest = first_batch.certificate.statement.model_digest;
         let holder = self.derive_holder(task_id, round, model_digest)?;
         let (workers, hash_key) = (self.workers.clone(), self.boot_nonce);
-        let (task, member_count) = (
-            holder.round.task(),
-            prefix.count as usize + count_members(&batches),
-        );
-        let seed_sums_bytes = ReplicaSum::get_memory_size(&holder.round.to_parameters());
-        let sums_bytes = seed_sums_bytes + task.layout().row_count() * ROW_BYTES;
-        let table_bytes =
-            DeviceTable::get_memory_size(member_count, task.parameters().max_clients as usize);
+        let member_count = prefix.count as usize + count_members(&batches);
+        let (sums_bytes, table_bytes) = estimate_memory(&holder.round, member_count);
         let accumulator = (self.accumulators).reserve_memory(
             (task_id, round),
             (sums_bytes + table_bytes, member_count),
@@ -103,8 +93,7 @@ impl Replica {
         // Each thread expands seeds beside its sums. Then a growing table is copied, beside the total.
         let thread_count = count_threads(&batches);
         let memory = JobMemory {
-            own_bytes: (thread_count * (sums_bytes + seed_sums_bytes))
-                .max(sums_bytes + table_bytes),
+            own_bytes: (2 * thread_count * sums_bytes).max(sums_bytes + table_bytes),
             checked_round: None,
         };
         Ok(Answer::from_job(memory, move || {
