@@ -4,20 +4,25 @@
 //! result is passed between callers, and any of them may be cancelled. See `journal/grouped-decisions.md`.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use onesum_log::{Command, VerifiedState};
 use onesum_protocol::Digest;
+use onesum_runtime::record_progress;
 use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, watch};
 
 use crate::Quorum;
 
 #[derive(Default)]
 pub(crate) struct DecisionQueue {
     /// Held during a decision. It has the last state that a caller decided.
-    pub last_decided: tokio::sync::Mutex<Option<VerifiedState>>,
+    last_decided: tokio::sync::Mutex<Option<VerifiedState>>,
     waiting_commands: Mutex<Vec<Weak<WaitingCommand>>>,
+    /// Notified when the log decides what this process has proposed.
+    successes: watch::Sender<()>,
 }
 
 /// It may become part of a group until it is dropped.
@@ -50,6 +55,24 @@ impl DecisionQueue {
         commands.retain(|other| other.strong_count() > 0);
         commands.push(Arc::downgrade(&waiting));
         waiting
+    }
+
+    /// Returns the lock of the last decided state. Waiting counts as progress only while this process's
+    /// proposals succeed, so a node that is too far from the replicas to win a ballot loses its duties.
+    pub async fn wait_for_turn(&self) -> MutexGuard<'_, Option<VerifiedState>> {
+        let (mut lock, mut successes) =
+            (pin!(self.last_decided.lock()), self.successes.subscribe());
+        loop {
+            tokio::select! {
+                biased;
+                _ = successes.changed() => record_progress(),
+                guard = &mut lock => return guard,
+            }
+        }
+    }
+
+    pub fn record_success(&self) {
+        self.successes.send_replace(());
     }
 
     /// Returns `first` with the waiting commands that are valid in `state`, if there are any. One quorum is

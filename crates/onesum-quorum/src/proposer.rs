@@ -1,7 +1,6 @@
 //! Carries the calls of a [`Proposer`], and gives it a clock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,9 +8,7 @@ use futures::stream::FuturesUnordered;
 use onesum_enclave::message::{Refusal, Request};
 use onesum_log::{self as log, Call, Command, Proposer, Response, VerifiedState};
 use onesum_protocol::{Hashable, TaskId, generate_secret};
-use onesum_runtime::record_progress;
 use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
 
 use crate::feed::ClosedRound;
@@ -100,7 +97,7 @@ impl Quorum {
         closed_round: Option<&ClosedRound<'_>>,
     ) -> Result<VerifiedState, QuorumError> {
         let waiting = (self.0.decision_lock).add_command(self, &state, command);
-        let mut last_decided = self.lock_decisions().await;
+        let mut last_decided = self.0.decision_lock.wait_for_turn().await;
         // Other tasks' commands may have been decided meanwhile. Most leave this one valid.
         let is_later = |last: &VerifiedState| {
             last.state().is_later_than(state.state()) && self.keep_state(last.clone()).is_ok()
@@ -130,7 +127,7 @@ impl Quorum {
         closed_round: Option<&ClosedRound<'_>>,
     ) -> Result<VerifiedState, QuorumError> {
         let spare_count = state.replica_set().spare_count();
-        let mut proposer = Proposer::new(state, command);
+        let mut proposer = Proposer::new(state, command.clone());
         let unconfirmed_voters = &UnconfirmedVoters::new(self.quorum_size() - self.peer_count());
         let mut pending = FuturesUnordered::new();
         // By replica index: the number of its latest call, and that call's error.
@@ -142,6 +139,9 @@ impl Quorum {
                     // This fails only if the caller has bound the client to another history.
                     (self.keep_state(decision.state.clone()))
                         .map_err(|_| QuorumError::Contended)?;
+                    if decision.command.as_ref() == Some(&command) {
+                        self.0.decision_lock.record_success();
+                    }
                     return Ok(decision.state);
                 }
                 Some(Err(_)) => break,
@@ -216,21 +216,6 @@ impl Quorum {
             }
         }
         Err(QuorumError::from_failures(failures))
-    }
-
-    /// Waiting behind other tasks' decisions counts as progress, or other nodes would repeat the caller's work.
-    async fn lock_decisions(&self) -> MutexGuard<'_, Option<VerifiedState>> {
-        let (mut lock, mut states) = (
-            pin!(self.0.decision_lock.last_decided.lock()),
-            self.subscribe_state(),
-        );
-        loop {
-            tokio::select! {
-                biased;
-                guard = &mut lock => return guard,
-                _ = states.changed() => record_progress(),
-            }
-        }
     }
 
     /// Competing proposers wait for different times, so that they do not split the votes again.

@@ -103,9 +103,21 @@ impl Document for Call {
 /// The header, the deployment id, the replica index, the confirmed task and the request's tag.
 type CallPrefix = ([u8; 5], Digest, Option<u8>, Option<TaskId>, u8);
 
-/// Reads the task of an encoded [`CallKind::Job`], which is the first field of each such request.
-pub fn read_job_task(mut call: &[u8]) -> Option<TaskId> {
-    Some(<(CallPrefix, TaskId)>::deserialize(&mut call).ok()?.1)
+/// The jobs that wait in one queue for the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobFlow {
+    /// The first field of each job's request.
+    pub task_id: TaskId,
+    /// Whether they are [`Request::SignBatch`]. A feed sends one request at a time, so behind those it would
+    /// fall behind the intake.
+    pub is_intake: bool,
+}
+
+/// Reads the flow of an encoded [`CallKind::Job`].
+pub fn read_job_flow(mut call: &[u8]) -> Option<JobFlow> {
+    let ((.., tag), task_id) = <(CallPrefix, TaskId)>::deserialize(&mut call).ok()?;
+    let is_intake = tag == 0;
+    Some(JobFlow { task_id, is_intake })
 }
 
 /// How a call is scheduled.

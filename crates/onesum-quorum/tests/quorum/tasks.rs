@@ -13,6 +13,7 @@ use onesum_protocol::{
 };
 use onesum_quorum::testing::{TestReplicas, add_members, create_task};
 use onesum_quorum::{Quorum, QuorumError};
+use onesum_runtime::{measure_stall, track_progress};
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -327,5 +328,39 @@ async fn releases_share_a_decision_and_survive_the_loss_of_accumulators() {
         .await;
         let log_index = quorum.fetch_state().await.unwrap().state().log_index;
         assert!(opened.len() == 3 && (is_restarted || log_index == first_index + 2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_for_decisions_that_another_process_wins_is_no_progress() {
+    let enclave = TestReplicas::new(1);
+    let near = connect_remotely(&enclave, Duration::from_millis(5)).await;
+    let far = connect_remotely(&enclave, Duration::from_millis(125)).await;
+    let clients = Vec::from_iter(
+        (add_tasks(&enclave, &near, 2).await.into_iter())
+            .map(|(_, fixture)| far.add_task(fixture.trust)),
+    );
+    let decide_forever = async {
+        for number in 1.. {
+            abort_round(&near, &fetch_round(&near, RoundNumber(number)).await).await;
+        }
+    };
+    let mut rounds = Vec::new();
+    for client in &clients {
+        rounds.push(fetch_round(client, ROUND).await);
+    }
+    let measure_abort = |(client, round)| {
+        track_progress(async move {
+            let abort = build_abort(round, AbortReason::TooFewMembers, 0);
+            let decision = async { while Quorum::decide_outcome(client, &abort).await.is_err() {} };
+            let result = timeout(Duration::from_secs(2), decision).await;
+            (result.is_ok(), measure_stall().as_secs())
+        })
+    };
+    tokio::select! {
+        () = decide_forever => {}
+        results = join_all(clients.iter().zip(&rounds).map(measure_abort)) => {
+            assert_eq!(results, [(false, 2); 2]);
+        }
     }
 }
