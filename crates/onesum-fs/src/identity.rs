@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::str::FromStr;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::CWD;
@@ -33,13 +33,21 @@ impl FileIdentity {
         call_statx(CWD, path).unwrap_or_else(|| path.metadata().map(Self::from_metadata))
     }
 
-    pub(crate) fn from_file(file: &File) -> io::Result<Self> {
+    /// Reads the identity of an open file or directory.
+    pub fn from_file(file: &File) -> io::Result<Self> {
         call_statx(file, Path::new("")).unwrap_or_else(|| file.metadata().map(Self::from_metadata))
     }
 
     /// Without a birth time, a copy that gets the recorded inode number passes for the original.
     pub fn has_birth_time(&self) -> bool {
         self.birth_time_nanoseconds.is_some()
+    }
+
+    /// Returns the time since the file's creation, unless its birth time is unknown or in the future.
+    pub fn measure_age(&self) -> Option<Duration> {
+        let now = UNIX_EPOCH.elapsed().ok()?.as_nanos();
+        let age = now.checked_sub(self.birth_time_nanoseconds?)?;
+        Some(Duration::from_nanos(age.try_into().ok()?))
     }
 
     /// Birth times count only if both are known: a kernel or mount may stop or start reporting them.
@@ -82,8 +90,6 @@ impl FromStr for FileIdentity {
 /// An empty `path` names `base` itself. Returns `None` if the call is unavailable.
 #[cfg(target_os = "linux")]
 fn call_statx(base: impl AsFd, path: &Path) -> Option<io::Result<FileIdentity>> {
-    use std::time::Duration;
-
     use rustix::fs::{AtFlags, StatxFlags, statx};
 
     let fields = StatxFlags::INO | StatxFlags::BTIME;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ pub(super) struct StoreClient {
     pub health_key: Mutex<HealthKey>,
     failing_until: Mutex<Instant>,
     slow_until: Mutex<Instant>,
+    /// Whether no call has succeeded since the store was slow. It is tried last meanwhile, so that only
+    /// the health checks wait for a store that is gone.
+    is_unresponsive: AtomicBool,
     /// The latest failure of a write other than the health check's.
     write_error: Mutex<Option<BackendError>>,
     pub background_budget: Arc<Semaphore>,
@@ -57,6 +61,7 @@ impl StoreClient {
             health_key: Mutex::default(),
             failing_until: Mutex::new(Instant::now()),
             slow_until: Mutex::new(Instant::now()),
+            is_unresponsive: AtomicBool::default(),
             write_error: Mutex::default(),
             background_budget: Arc::new(Semaphore::new(BACKGROUND_BUDGET_MIB as usize)),
             silence: SilenceTracker::default(),
@@ -163,7 +168,7 @@ impl StoreClient {
     }
 
     pub fn is_degraded(&self) -> bool {
-        self.is_slow() || self.is_failing()
+        self.is_slow() || self.is_failing() || self.is_unresponsive.load(Relaxed)
     }
 
     pub fn is_failing(&self) -> bool {
@@ -176,6 +181,7 @@ impl StoreClient {
 
     pub fn mark_slow(&self) {
         *self.slow_until.lock() = Instant::now() + DEGRADED_DURATION;
+        self.is_unresponsive.store(true, Relaxed);
     }
 
     /// Reserves the budget for a background call that retains `content_size` bytes.
@@ -206,7 +212,7 @@ impl StoreClient {
         let failure = (result.as_ref().err()).filter(|error| !error.is_absent_copy());
         self.silence.record_call(failure, start_time.elapsed());
         if let Some(error) = failure {
-            if !self.is_degraded() {
+            if !self.is_slow() && !self.is_failing() {
                 let error = self.describe_failure(error.clone());
                 tracing::warn!(backend = self.name, %error, "blob backend failed");
             }
@@ -214,6 +220,8 @@ impl StoreClient {
             if start_time.elapsed() >= MIN_HEDGE_DELAY {
                 self.mark_slow();
             }
+        } else {
+            self.is_unresponsive.store(false, Relaxed);
         }
         result
     }

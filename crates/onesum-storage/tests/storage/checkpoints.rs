@@ -90,6 +90,25 @@ async fn a_put_replaces_a_failed_or_hung_store_and_a_delete_reaches_all_three() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hung_store_gets_no_put_until_it_has_answered_a_health_check() {
+    let fixture = Fixture::new(3).await;
+    let name = fixture.put_checkpoint().await.name;
+    let holders = fixture.list_holders(&name).await;
+    let outage = fixture.faults[holders[0]].inject_always(Fault::BlockBefore, |_| true);
+    for _ in 0..3 {
+        fixture.put_checkpoint().await;
+        sleep(Duration::from_secs(60)).await;
+    }
+    assert_eq!(outage.get_trigger_count(), 1);
+
+    outage.release().await;
+    let stores = fixture.checkpoints.stores();
+    stores.check_backends(|_| true).await;
+    let location = fixture.put_checkpoint().await;
+    assert!(location.holders.0.contains(&Some(holders[0] as u16)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_put_fails_with_one_working_store() {
     let fixture = Fixture::new(4).await;
     for faults in &fixture.faults[1..] {

@@ -122,7 +122,7 @@ async fn small_blobs_do_not_wait_for_large_transfers() {
     let server = RunningStore::start_formatted(root.path(), None).await;
     let name = compute_name("checkpoints", b"never sent");
     let headers = format!(
-        "PUT /v2/blobs/{name} HTTP/1.1\r\nhost: store\r\nonesum-volume: {LABEL}\r\ncontent-length: 100000\r\n\r\n"
+        "PUT /v2/blobs/{name} HTTP/1.1\r\nhost: store\r\nonesum-volume: {LABEL}\r\ncontent-length: 1000000\r\n\r\n"
     );
     let mut sockets = Vec::new();
     for _ in 0..LARGE_TRANSFER_LIMIT + 1 {
@@ -196,13 +196,16 @@ async fn a_write_is_not_acknowledged_if_the_volume_changes_under_it() {
         let parent = tempfile::tempdir().unwrap();
         let [root, old_root] = ["store", "old"].map(|name| parent.path().join(name));
         let server = RunningStore::start_formatted(&root, None).await;
-        let name = compute_name("results", &CONTENT);
+        // A smaller blob would reach the volume only after its last byte.
+        let content = generate_content(0, 300_000);
+        let name = compute_name("results", &content);
         let mut socket = BufReader::new(TcpStream::connect(server.address).await.unwrap());
         let request = format!(
             "PUT /v2/blobs/{name} HTTP/1.1\r\nhost: store\r\nonesum-volume: {LABEL}\r\n\
-             content-length: 7\r\n\r\ncon"
+             content-length: 300000\r\n\r\n"
         );
         socket.write_all(request.as_bytes()).await.unwrap();
+        socket.write_all(&content[..3]).await.unwrap();
         wait_until_async("the upload is staged", async || count_files(&root) == 1).await;
         match change {
             "wipe" => std::fs::remove_dir_all(&root).unwrap(),
@@ -222,7 +225,7 @@ async fn a_write_is_not_acknowledged_if_the_volume_changes_under_it() {
         if change == "copy" {
             format_directory(&root).await;
         }
-        socket.write_all(b"tent").await.unwrap();
+        socket.write_all(&content[3..]).await.unwrap();
         let expected_status = if change == "copy" { 503 } else { 409 };
         assert_eq!(read_status(&mut socket).await, expected_status, "{change}");
         assert_eq!(count_files(&root), usize::from(change == "relabel"));

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::blob::buffer::{BLOCK_SIZE, BlobBuffer, HUGE_PAGE_SIZE};
 
 /// A smaller transfer goes through the page cache.
-const MIN_DIRECT_SIZE: usize = 256 << 10;
+pub const MIN_DIRECT_SIZE: usize = 256 << 10;
 
 /// Writes `content` at the position of `file`, which should be a multiple of [`BLOCK_SIZE`].
 pub fn write_content(mut file: &File, content: &[u8]) -> io::Result<()> {

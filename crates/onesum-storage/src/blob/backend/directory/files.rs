@@ -4,7 +4,7 @@
 //! descriptor. It returns only after it has found that label, and that directory, at the path again.
 //!
 //! A blob is written to a locked staging file beside its final path, synchronized, and renamed. Then
-//! every directory on its path is synchronized.
+//! the directories on its path are synchronized, up to the first whose own path is known to be durable.
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use onesum_fs::{create_durable_directory, ignore_not_found};
 
+use super::durable::DurableDirectories;
 use super::label::read_label;
 use super::root::Root;
 use super::shortage::{check_free_space, record_failed_write};
@@ -27,6 +28,7 @@ use crate::volume::check_label;
 pub struct BlobFiles {
     pub path: Arc<Path>,
     pub label: Option<VolumeLabel>,
+    pub durable_directories: Arc<DurableDirectories>,
 }
 
 impl BlobFiles {
@@ -45,7 +47,7 @@ impl BlobFiles {
         let write_file = |root: &Root| {
             let staging = root.create_staging_file(directory)?;
             write_content(&staging.file)?;
-            Ok(staging.persist(&get_path(name))?)
+            Ok(staging.persist(&get_path(name), &self.durable_directories)?)
         };
         let result = self.run_checked(|root| {
             let is_health_check = name.directory == HEALTH_DIRECTORY;
@@ -83,12 +85,6 @@ impl BlobFiles {
         let position = range.start - range.start % BLOCK_SIZE;
         file.seek(SeekFrom::Start(position as u64))?;
         Ok((file, range.end - position))
-    }
-
-    /// Returns the size of `name` without opening its file.
-    pub fn read_blob_size(&self, name: &BlobName) -> Result<usize, BackendError> {
-        let status = self.find_blob(|root| root.read_status(&get_path(name)))?;
-        check_blob_size(status.st_size)
     }
 
     /// Also removes what crashes left in the listed directories, since it visits them anyway.

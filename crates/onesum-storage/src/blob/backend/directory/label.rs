@@ -48,7 +48,7 @@ pub fn write_label(
     // A repeated call writes again, since the first may have ended before it synchronized the label.
     let mut staging = root.create_staging_file("".as_ref())?;
     staging.file.write_all(label.encode_file().as_bytes())?;
-    Ok(staging.persist(LABEL_NAME.as_ref())?)
+    Ok(staging.persist(LABEL_NAME.as_ref(), &Default::default())?)
 }
 
 /// Makes a small durable write that leaves nothing, unless the directory awaits its label.

@@ -1,6 +1,7 @@
 //! Blobs as files under a directory that several processes may share.
 
 mod direct_io;
+mod durable;
 mod files;
 mod label;
 mod root;
@@ -17,6 +18,7 @@ use onesum_runtime::run_blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::direct_io::{read_content, write_content};
+use self::durable::DurableDirectories;
 use self::files::BlobFiles;
 use self::root::Root;
 use super::Backend;
@@ -39,6 +41,7 @@ const MAX_SMALL_BLOB_SIZE: usize = 64 << 10;
 #[derive(Clone)]
 pub(in crate::blob) struct DirectoryVolume {
     path: Arc<Path>,
+    durable_directories: Arc<DurableDirectories>,
     call_permits: Arc<Semaphore>,
     listing_permits: Arc<Semaphore>,
     large_stream_permits: Arc<Semaphore>,
@@ -56,6 +59,7 @@ impl DirectoryVolume {
         let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
         Self {
             path: path.into(),
+            durable_directories: Arc::default(),
             call_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
             listing_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LISTINGS)),
             large_stream_permits: Arc::new(Semaphore::new(MAX_LARGE_STREAMS)),
@@ -66,7 +70,11 @@ impl DirectoryVolume {
     /// Like [`Volume::open_backend`], with the streaming calls.
     pub fn open_directory_backend(&self, label: Option<VolumeLabel>) -> DirectoryBackend {
         let (volume, path) = (self.clone(), self.path.clone());
-        let files = BlobFiles { path, label };
+        let files = BlobFiles {
+            path,
+            label,
+            durable_directories: self.durable_directories.clone(),
+        };
         DirectoryBackend { volume, files }
     }
 

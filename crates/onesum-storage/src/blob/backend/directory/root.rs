@@ -13,6 +13,9 @@ use std::path::{Path, PathBuf};
 
 use onesum_fs::ignore_not_found;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
+use rustix::io::Errno;
+
+use super::durable::DurableDirectories;
 
 /// No blob or directory name begins with a dot.
 const STAGING_PREFIX: &str = ".staging-";
@@ -117,17 +120,7 @@ impl Root {
     }
 
     fn try_create_staging_file(&self, directory: &Path) -> io::Result<StagingFile<'_>> {
-        for directory in list_ancestors(directory).into_iter().rev() {
-            match rustix::fs::mkdirat(&self.0, directory, Mode::from_raw_mode(0o777)) {
-                Err(rustix::io::Errno::EXIST) => {}
-                result => {
-                    result?;
-                    let flags = READ_FLAGS | OFlags::DIRECTORY | OFlags::NOFOLLOW;
-                    let created = rustix::fs::openat(&self.0, directory, flags, Mode::empty())?;
-                    self.transfer_ownership(&created.into())?;
-                }
-            }
-        }
+        self.create_directory(directory)?;
         let path = directory.join(format!("{STAGING_PREFIX}{:016x}", rand::random::<u64>()));
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let staging = StagingFile {
@@ -139,6 +132,25 @@ impl Root {
         self.transfer_ownership(&staging.file)?;
         // A listing may have removed the file before it was locked.
         self.read_status(&path).map(|_| staging)
+    }
+
+    /// Creates `directory` and its absent ancestors. Those usually exist, so it tries the deepest first.
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        let Some(parent) = directory.parent() else {
+            return Ok(());
+        };
+        let create = || rustix::fs::mkdirat(&self.0, directory, Mode::from_raw_mode(0o777));
+        let result = match create() {
+            Err(Errno::NOENT) => self.create_directory(parent).map(|()| create())?,
+            result => result,
+        };
+        if result == Err(Errno::EXIST) {
+            return Ok(());
+        }
+        result?;
+        let flags = READ_FLAGS | OFlags::DIRECTORY | OFlags::NOFOLLOW;
+        let created = rustix::fs::openat(&self.0, directory, flags, Mode::empty())?;
+        self.transfer_ownership(&created.into())
     }
 
     /// Gives what the superuser has just created to the root directory's owner. Otherwise a command
@@ -164,17 +176,17 @@ impl Root {
 
 impl StagingFile<'_> {
     /// Durably makes this the file at `destination`, which must be in the same directory.
-    pub fn persist(mut self, destination: &Path) -> io::Result<()> {
+    pub fn persist(mut self, destination: &Path, durable: &DurableDirectories) -> io::Result<()> {
         self.file.sync_all()?;
         if let Some(path) = &self.path {
             rustix::fs::renameat(&self.root.0, path, &self.root.0, destination)?;
         }
         self.path = None;
         // Also the directories that existed: their creator may not have synchronized them yet.
-        for directory in destination.ancestors().skip(1) {
-            self.root.open_file(directory)?.sync_all()?;
-        }
-        Ok(())
+        durable.sync_ancestors(destination, |directory| {
+            let file = self.root.open_file(directory)?;
+            file.sync_all().map(|()| file)
+        })
     }
 }
 

@@ -25,7 +25,7 @@ pub fn record_failed_write(root: &Root, size: usize) -> io::Result<()> {
     }
     let staging = root.create_staging_file("".as_ref())?;
     staging.file.set_len(required_bytes)?;
-    staging.persist(RECORD_NAME.as_ref())
+    staging.persist(RECORD_NAME.as_ref(), &Default::default())
 }
 
 /// Fails while the space that a recent write needed is not free.
