@@ -1,9 +1,9 @@
 //! A task's view of a chain. All its epochs share one copy, so its memory is linear in the chain's size.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::legacy::SignedEpoch;
-use crate::{EpochChain, SignedLink, SignedPolicy};
+use crate::{ChainRank, Digest, EpochChain, Hashable, SignedLink, SignedPolicy};
 
 /// The first links of a chain, with a policy if they are all of it.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +12,9 @@ pub(crate) struct SharedChain {
     whole: Arc<EpochChain>,
     link_count: usize,
     policy: Option<Arc<SignedPolicy>>,
+    /// Each request and each periodic check reads these two, and a link can have many kilobytes.
+    link_digest: OnceLock<Option<Digest>>,
+    rank: OnceLock<ChainRank>,
 }
 
 impl SharedChain {
@@ -19,7 +22,7 @@ impl SharedChain {
         Self {
             whole: EpochChain::from_links(links.to_vec()).into(),
             link_count: links.len(),
-            policy: None,
+            ..Self::default()
         }
     }
 
@@ -35,7 +38,7 @@ impl SharedChain {
         Self {
             whole: Arc::clone(&self.whole),
             link_count,
-            policy: None,
+            ..Self::default()
         }
     }
 
@@ -43,7 +46,7 @@ impl SharedChain {
     pub fn with_policy(&self, policy: Option<&SignedPolicy>) -> Self {
         Self {
             policy: (policy.filter(|_| self.link_count > 0).cloned()).map(Arc::new),
-            ..self.clone()
+            ..self.to_prefix(self.link_count)
         }
     }
 
@@ -57,6 +60,16 @@ impl SharedChain {
 
     pub fn policy(&self) -> Option<&SignedPolicy> {
         self.policy.as_deref()
+    }
+
+    /// The digest of the last link.
+    pub fn link_digest(&self) -> Option<Digest> {
+        let hash_link = || self.links().last().map(|signed| signed.link.digest());
+        *self.link_digest.get_or_init(hash_link)
+    }
+
+    pub fn rank(&self) -> ChainRank {
+        *self.rank.get_or_init(|| self.to_chain().rank())
     }
 
     pub fn to_chain(&self) -> EpochChain {

@@ -357,7 +357,12 @@ impl Task {
 
     /// The digest of the last link.
     pub fn link_digest(&self) -> Option<Digest> {
-        self.links().last().map(|signed| signed.link.digest())
+        self.0.chain.link_digest()
+    }
+
+    /// The [rank](EpochChain::rank) of [`Self::to_chain`].
+    pub fn chain_rank(&self) -> crate::ChainRank {
+        self.0.chain.rank()
     }
 
     /// The policy of the chain. Only the last epoch has it.

@@ -159,7 +159,7 @@ impl Reconciler {
         }
         let evidence = self.collect_evidence(report.list_bound_states());
         let head = self.reconcile_ledger(&evidence).await?;
-        if self.quorum.get_trust().task.to_chain().rank() != head.trust.task.to_chain().rank() {
+        if self.quorum.get_trust().task.chain_rank() != head.trust.task.chain_rank() {
             record_log_state(&*self.ledger, &self.trust, &self.quorum).await?;
         }
         Ok(Some((evidence, head)))
@@ -175,11 +175,18 @@ impl Reconciler {
             self.marks.list_known_keys(),
         ]
         .concat();
-        let watermarks = (states.flat_map(|(_, state)| &state.watermarks))
-            .filter(|signed| is_authentic(signed, &keys, self.trust.root()));
+        // Most replicas hold the same watermark, and its signature is verified once.
+        let mut watermarks = Vec::new();
+        for signed in states.flat_map(|(_, state)| &state.watermarks) {
+            if !watermarks.contains(&signed.statement)
+                && is_authentic(signed, &keys, self.trust.root())
+            {
+                watermarks.push(signed.statement);
+            }
+        }
         Evidence {
             last_outcome: self.quorum.get_last_outcome(),
-            watermarks: watermarks.map(|signed| signed.statement).collect(),
+            watermarks,
             marks,
         }
     }

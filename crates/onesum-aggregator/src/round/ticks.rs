@@ -1,4 +1,4 @@
-//! Aligns the schedulers of a node's tasks, so that they wake together, and idle ones renew their clocks together.
+//! Aligns the schedulers of a node's tasks, so that they wake together, and renew their clocks together.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::time::Instant;
 /// The interval between two observations. They read the view, not the ledger.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Idle tasks renew their clocks at every this many ticks.
+/// The tasks renew their clocks at every this many ticks.
 const RENEWAL_TICK_COUNT: u128 = 5;
 
 /// A renewal waits for such a tick only until the clock is this old, which is well within the lease's timeout.

@@ -33,7 +33,7 @@ impl RoundTimer {
     /// Returns a head whose open round has time left by the announced deadline, or `None` after
     /// [`CLOSE_TIMEOUT`].
     pub async fn wait_for_intake(&self, view: &LedgerView) -> Option<Arc<Head>> {
-        let intake = view.wait_for(|head| self.estimate_min_intake_ms(head) > 0);
+        let intake = view.wait_for_update(|head| self.estimate_min_intake_ms(head) > 0);
         timeout(CLOSE_TIMEOUT, intake).await.ok()
     }
 

@@ -1,6 +1,7 @@
 //! A view whose watch lags, fails, or follows a ledger that is compacted or restored.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -282,4 +283,23 @@ async fn a_finished_rounds_records_are_deleted_in_small_commits() {
         }
     };
     tokio::join!(check_commits, cluster.close_round());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_without_changes_wakes_only_the_callers_that_wait_for_reads() {
+    let cluster = Cluster::new(2);
+    let test_view = TestView::start(&cluster).await;
+    let (view, call_count) = (&test_view.view, AtomicUsize::default());
+    let read_twice = async {
+        for _ in 0..2 {
+            let head = view.head().unwrap();
+            let (later, _) = tokio::join!(biased; view.wait_for_next_head(&head), view.refresh());
+            assert!(later.read_at > head.read_at);
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = view.wait_for(|_| call_count.fetch_add(1, Relaxed) > 0) => panic!("a read woke the caller"),
+        () = read_twice => {}
+    }
 }

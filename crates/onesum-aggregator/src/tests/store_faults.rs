@@ -45,7 +45,7 @@ async fn a_round_under_the_floor_is_extended_after_the_stores_hang() {
     // The scheduler's next poll observes the stall.
     for _ in 0..3 {
         let (view, time) = (node.state.upgrade().unwrap().view.clone(), Instant::now());
-        view.wait_for(|head| head.read_at > time).await;
+        view.wait_for_update(|head| head.read_at > time).await;
     }
     cluster.pass_deadline().await;
     hang.release().await;

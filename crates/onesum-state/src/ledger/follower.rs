@@ -105,9 +105,13 @@ impl LedgerFollower {
                 match next {
                     Some(Ok(commit)) => {
                         let position = commit.position;
-                        mirror.apply_commit(commit).await?;
+                        if commit.changes.is_empty() {
+                            self.view.skip_to_version(position.version);
+                        } else {
+                            mirror.apply_commit(commit).await?;
+                            self.view.publish_version(position.version);
+                        }
                         (progress.positions).send_modify(|positions| positions.push(position));
-                        self.view.publish_version(position.version);
                     }
                     Some(Err(error @ (LedgerError::PositionLost | LedgerError::Replaced(_)))) => {
                         return Err(error.into());

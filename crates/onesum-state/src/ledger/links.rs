@@ -132,6 +132,7 @@ impl Links {
     /// Whether the chain of `task` has a genesis, and ends in a later epoch than the ledger's.
     pub fn precedes_epoch_of(&self, task: &Task) -> bool {
         !task.links().is_empty()
+            && task.chain_rank() > self.trust.task.chain_rank()
             && task.to_chain().epoch_rank() > self.trust.task.to_chain().epoch_rank()
             && task.recovery_count() >= self.count_recoveries()
             && compute_epoch_digest(task, None) != self.epoch_digest

@@ -25,6 +25,8 @@ const WATCH_DELAY: Duration = Duration::from_millis(100);
 pub struct LedgerView {
     task: Task,
     head: watch::Sender<Option<Arc<Head>>>,
+    /// Changes with each head and each read. A read wakes only its receivers, not those of `head`.
+    head_updates: watch::Sender<()>,
     /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
     /// by every change.
     pending_round: watch::Sender<RoundNumber>,
@@ -47,6 +49,7 @@ impl LedgerView {
         Self {
             task,
             head: Default::default(),
+            head_updates: Default::default(),
             pending_round: watch::Sender::new(RoundNumber::FIRST),
             logs: Default::default(),
             version: Default::default(),
@@ -81,7 +84,7 @@ impl LedgerView {
         }
     }
 
-    /// Waits until the latest head satisfies `predicate`.
+    /// Waits until the latest head satisfies `predicate`. A read that changes only `read_at` does not call it again.
     pub async fn wait_for(&self, predicate: impl Fn(&Head) -> bool) -> Arc<Head> {
         let mut receiver = self.head.subscribe();
         let head = receiver
@@ -92,7 +95,19 @@ impl LedgerView {
             .expect("the sender is alive and the predicate saw a head")
     }
 
-    /// Calls `find_value` with the latest head after each commit, until it returns a value. Unlike
+    /// Like [`Self::wait_for`], but also calls `predicate` after each read of the ledger.
+    pub async fn wait_for_update(&self, predicate: impl Fn(&Head) -> bool) -> Arc<Head> {
+        let mut updates = self.head_updates.subscribe();
+        loop {
+            if let Some(head) = self.head().filter(|head| predicate(head)) {
+                return head;
+            }
+            // This fails only if the sender is dropped, and `self` holds it.
+            let _ = updates.changed().await;
+        }
+    }
+
+    /// Calls `find_value` with the latest head after each commit of this task, until it returns a value. Unlike
     /// the predicate of [`Self::wait_for`], it may depend on the logs.
     pub async fn wait_for_value<T>(&self, find_value: impl Fn(&Arc<Head>) -> Option<T>) -> T {
         let mut versions = self.version.subscribe();
@@ -108,7 +123,7 @@ impl LedgerView {
     /// Waits for another head than `head`. One follows each change under `head/`, each announcement
     /// and each read.
     pub async fn wait_for_next_head(&self, head: &Arc<Head>) -> Arc<Head> {
-        self.wait_for(|later| !std::ptr::eq(later, &**head)).await
+        (self.wait_for_update(|later| !std::ptr::eq(later, &**head))).await
     }
 
     /// Waits until the latest head shows the outcome of `round`.
@@ -184,7 +199,7 @@ impl LedgerView {
         };
         tokio::select! {
             biased;
-            head = self.wait_for(|head| head.read_at > time) => Ok(head),
+            head = self.wait_for_update(|head| head.read_at > time) => Ok(head),
             Some(error) = failure => Err(error.into()),
         }
     }
@@ -253,6 +268,7 @@ impl LedgerView {
             .filter(|log| log.round() < open_round)
             .for_each(|log| log.mark_complete());
         self.head.send_replace(Some(Arc::new(head)));
+        self.head_updates.send_replace(());
         (self.pending_round)
             .send_if_modified(|round| std::mem::replace(round, pending_round) != pending_round);
         self.logs.lock().retain(|&round, _| round >= pending_round);
@@ -260,10 +276,20 @@ impl LedgerView {
 
     /// Notes that the view holds every write that had finished at `read_at`.
     pub(crate) fn confirm_head(&self, read_at: Instant) {
-        self.head.send_modify(|head| {
+        self.head.send_if_modified(|head| {
             if let Some(head) = head {
                 Arc::make_mut(head).read_at = read_at;
             }
+            false
+        });
+        self.head_updates.send_replace(());
+    }
+
+    /// Like [`Self::publish_version`], for a commit without changes of this task. It wakes no caller.
+    pub(crate) fn skip_to_version(&self, version: Version) {
+        self.version.send_if_modified(|held| {
+            *held = Some(version);
+            false
         });
     }
 

@@ -17,6 +17,7 @@ use onesum_storage::{
 use tokio::sync::OnceCell;
 
 use super::marked_map::MarkedMap;
+use super::signature_cache::SignatureCache;
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
 use crate::error::{LedgerMismatch, Result, StateError, StepError};
@@ -46,6 +47,7 @@ pub struct LedgerMarks {
     pub stores: StoreSet,
     ledger_id: OnceCell<LedgerId>,
     watermark_signers: WatermarkSigners,
+    signatures: SignatureCache,
 }
 
 impl LedgerMarks {
@@ -67,6 +69,7 @@ impl LedgerMarks {
             stores,
             ledger_id: OnceCell::new(),
             watermark_signers: WatermarkSigners::default(),
+            signatures: SignatureCache::default(),
         }
     }
 
@@ -260,7 +263,8 @@ impl LedgerMarks {
     /// A mark that no aggregator signed does not count.
     fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
         let keys = [self.list_used_keys(marks), self.list_known_keys()].concat();
-        let authentic = (marks.values().flatten()).filter_map(|held| held.verify(&keys).ok());
+        let authentic =
+            (marks.values().flatten()).filter_map(|held| self.signatures.verify_mark(held, &keys));
         (authentic.map(|mark| mark.sequence).max().unwrap_or(0)).saturating_add(1)
     }
 
@@ -282,7 +286,7 @@ impl LedgerMarks {
             let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
                 continue;
             };
-            let is_authentic = held.verify(&known_keys).is_ok();
+            let is_authentic = self.signatures.verify_mark(held, &known_keys).is_some();
             let keys = [vec![held.signer], marked.earlier_keys].concat();
             for key in BTreeSet::from_iter(&keys) {
                 *mark_counts.entry(*key).or_insert(0) += 1;
@@ -315,13 +319,18 @@ impl LedgerMarks {
         Signed::sign(mark, &self.receipt_key)
     }
 
+    /// Returns the statement of `held` if one of [`Self::list_known_keys`] signed it.
+    fn verify_mark<'a>(&self, held: &'a Signed<LedgerMark>) -> Option<&'a LedgerMark> {
+        self.signatures.verify_mark(held, &self.list_known_keys())
+    }
+
     /// Returns the summary in `held`, if a receipt key of the trust file signed it for this epoch and task.
     pub fn open_mark(
         &self,
         held: &Option<Signed<LedgerMark>>,
     ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
         (held.as_ref())
-            .and_then(|held| held.verify(&self.list_known_keys()).ok())
+            .and_then(|held| self.verify_mark(held))
             .filter(|mark| mark.task_digest == self.get_epoch_digest())
             .map(|mark| LedgerSummary::decode(&mark.content))
             .filter(|decoded| {
@@ -404,7 +413,7 @@ impl LedgerMarks {
     pub fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
         let is_current = |mark: &LedgerMark| mark.task_digest == self.get_epoch_digest();
         let latest = (marks.values().flatten())
-            .filter_map(|held| held.verify(&self.list_known_keys()).ok())
+            .filter_map(|held| self.verify_mark(held))
             .max_by_key(|mark| (is_current(mark), mark.sequence))
             .filter(|mark| !is_current(mark))?;
         (LedgerSummary::decode(&latest.content).ok())
@@ -415,7 +424,7 @@ impl LedgerMarks {
     pub fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
             .filter(|held| held.statement.task_digest != self.get_epoch_digest())
-            .filter_map(|held| held.verify(&self.list_known_keys()).ok())
+            .filter_map(|held| self.verify_mark(held))
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
             .map(|marked| marked.lineage)
             .collect()

@@ -7,6 +7,7 @@ mod log_state;
 mod marked_map;
 mod marked_task;
 mod marks;
+mod signature_cache;
 mod summary;
 mod task_summaries;
 mod watermark_signers;
