@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalogue::{RecordSender, Schemas};
+use crate::commit::PublisherGroup;
 use crate::config::Settings;
 use crate::error::{AggregatorError, Result};
 use crate::ingest::{LoadMeter, NodeAdmission, SpillFile, Staging};
@@ -62,6 +63,7 @@ pub(crate) struct NodeContext {
     pub task_records: RecordSender,
     pub schemas: Arc<Schemas>,
     pub metric_decoding_lock: Arc<tokio::sync::Mutex<()>>,
+    pub publisher_group: Arc<PublisherGroup>,
     /// The reporter of each running task but the first.
     pub later_reporters: Arc<Mutex<BTreeMap<TaskId, Arc<StatusReporter>>>>,
 }
@@ -122,6 +124,7 @@ impl NodeContext {
             task_records: RecordSender::default(),
             schemas: Schemas::new(blobs.clone()).into(),
             metric_decoding_lock: Arc::default(),
+            publisher_group: Arc::default(),
             later_reporters: Arc::default(),
             settings,
             ledger,

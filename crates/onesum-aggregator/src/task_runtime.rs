@@ -600,6 +600,9 @@ impl TaskRuntime {
 
     pub fn build_publisher(&self) -> CoveragePublisher {
         CoveragePublisher {
+            is_first_task: self.task.is_first(),
+            group: self.node.publisher_group.clone(),
+            feed: self.task.feed.clone(),
             pacing: self.build_pacing(),
             process: self.process,
             commit_interval: self.node.settings.commit_interval,

@@ -9,9 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use onesum_enclave::message::{Refusal, Reply, Request};
 use onesum_log::{self as log, CertifiedState, VerifiedState};
-use onesum_protocol::{
-    Certificate, Hashable, Link, LinkKind, Outcome, PublicKey, SignedLink, Trust,
-};
+use onesum_protocol::{Certificate, Link, LinkKind, Outcome, PublicKey, SignedLink, Trust};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -63,7 +61,7 @@ impl Quorum {
         let mut held = self.0.trust.lock();
         let (links, held_links) = (trust.task.links(), held.task.links());
         let is_same_history = is_in_history(held_links, links);
-        if is_same_history && held.task.to_chain().rank() >= trust.task.to_chain().rank() {
+        if is_same_history && held.task.chain_rank() >= trust.task.chain_rank() {
             return;
         }
         if !is_same_history {
@@ -152,7 +150,7 @@ impl Quorum {
         let mut is_synchronized = false;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let result = self
-                .send_request(replica_index, build_request(&state))
+                .send_in_group(replica_index, build_request(&state))
                 .await;
             if !result
                 .as_ref()
@@ -331,7 +329,7 @@ pub(crate) fn find_first_link(links: &[SignedLink]) -> Option<&Link> {
 /// Whether `links` are of the history of `bound_links`. An empty chain admits any genesis.
 fn is_in_history(links: &[SignedLink], bound_links: &[SignedLink]) -> bool {
     match (find_first_link(links), find_first_link(bound_links)) {
-        (Some(first), Some(bound)) => first.digest() == bound.digest(),
+        (Some(first), Some(bound)) => first == bound,
         (Some(first), None) => matches!(first.proposal.kind, LinkKind::Genesis(_)),
         (None, bound) => bound.is_none(),
     }

@@ -72,7 +72,7 @@ impl Quorum {
         &self,
         since: Instant,
     ) -> Vec<Result<ReplicaState, ReplicaError>> {
-        let since = since.max(Instant::now() - STATUS_AGE_PER_TASK * self.count_other_tasks());
+        let since = since.max(Instant::now() - self.compute_shared_status_age());
         let probe_replica = |index| async move {
             let probe = timeout(PROBE_TIMEOUT, self.probe_replica(index, since)).await;
             probe.unwrap_or_else(|_| {
@@ -103,13 +103,28 @@ impl Quorum {
         &self,
         required_count: usize,
     ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
+        (self.fetch_replica_states_since(required_count, Instant::now())).await
+    }
+
+    /// Returns the age up to which the periodic probes of the process's other tasks usually have a status.
+    pub fn compute_shared_status_age(&self) -> Duration {
+        STATUS_AGE_PER_TASK * self.count_other_tasks()
+    }
+
+    /// Like [`Self::fetch_replica_states`], but any task may have requested the statuses, after `since`.
+    pub async fn fetch_replica_states_since(
+        &self,
+        required_count: usize,
+        mut since: Instant,
+    ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let fetch_state = |index| self.fetch_replica_state(index);
+            let fetch_state = |index| self.fetch_state_since(index, since);
             let states = gather_replies(self.list_replicas(), required_count, fetch_state).await?;
             let epoch = self.get_epoch();
             if states.iter().all(|(_, state)| Some(state.epoch) == epoch) {
                 return Ok(states);
             }
+            since = Instant::now();
         }
         Err(QuorumError::Contended)
     }
@@ -258,8 +273,10 @@ impl Quorum {
             (status.tasks.get(&self.0.task_id)).is_some_and(|task| task.needs_repair);
     }
 
-    fn count_other_tasks(&self) -> u32 {
-        self.list_task_clients().len() as u32
+    pub(crate) fn count_other_tasks(&self) -> u32 {
+        let clients = self.0.task_clients.lock();
+        let live_count = clients.iter().filter(|one| one.strong_count() > 0).count();
+        live_count.saturating_sub(1) as u32
     }
 
     /// Returns a status that an attested process signed for `challenge`, in any role.

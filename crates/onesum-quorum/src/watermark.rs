@@ -1,12 +1,23 @@
 //! Reads and advances one replica's watermark of a round, or its ledger mark.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use onesum_enclave::message::{EpochId, LedgerMark, Refusal, Reply, Request, Watermark};
+use futures::future::join_all;
+use onesum_enclave::message::{
+    EpochId, LedgerMark, MAX_GROUPED_SWAP_COUNT, Refusal, Reply, Request, Watermark, WatermarkSwap,
+};
 use onesum_log::VerifiedState;
 use onesum_protocol::{Hashable, Signed};
+use onesum_runtime::GroupedCall;
 
-use crate::{Quorum, ReplicaError};
+use crate::{LinkError, Quorum, ReplicaError};
+
+/// How long the first swap of a group waits for those of the process's other tasks.
+const GROUPING_DELAY: Duration = Duration::from_millis(2);
+
+/// The swaps of watermarks that have not been sent to one replica yet.
+pub(crate) type GroupedSwaps = GroupedCall<WatermarkSwap, Result<Reply, ReplicaError>>;
 
 /// What a member holds after a swap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +79,61 @@ impl Quorum {
         match self.send_swap(replica_index, build_request).await? {
             (epoch, Reply::LedgerMark(held)) => Ok(SwapReply { epoch, held }),
             _ => Err(ReplicaError::from_unexpected_reply()),
+        }
+    }
+
+    /// Like [`Self::send_request`], but the swaps of the tasks' watermarks share a call. The replica seals and
+    /// stores the records of all tasks for each call that changes any.
+    pub(crate) async fn send_in_group(
+        &self,
+        replica_index: u8,
+        request: Request,
+    ) -> Result<Reply, ReplicaError> {
+        match (request, self.0.connections.get(usize::from(replica_index))) {
+            (
+                Request::SwapWatermark {
+                    epoch,
+                    mark_digest,
+                    expected,
+                    new,
+                },
+                Some(connection),
+            ) if self.count_other_tasks() > 0 => {
+                let (swap, quorum) = (
+                    WatermarkSwap {
+                        epoch,
+                        mark_digest,
+                        expected,
+                        new,
+                    },
+                    self.clone(),
+                );
+                let send_group = async move |group: Vec<WatermarkSwap>| {
+                    let parts = group.chunks(MAX_GROUPED_SWAP_COUNT);
+                    (join_all(parts.map(|part| quorum.send_swaps(replica_index, part))).await)
+                        .concat()
+                };
+                let reply =
+                    (connection.shared.swaps).send_request(swap, GROUPING_DELAY, send_group);
+                (reply.await)
+                    .unwrap_or_else(|| Err(LinkError("the process is stopping".into()).into()))
+            }
+            (request, _) => self.send_request(replica_index, request).await,
+        }
+    }
+
+    /// Returns for each of `swaps` what a request of its own would.
+    async fn send_swaps(
+        &self,
+        replica_index: u8,
+        swaps: &[WatermarkSwap],
+    ) -> Vec<Result<Reply, ReplicaError>> {
+        match (self.send_request(replica_index, Request::SwapWatermarks(swaps.to_vec()))).await {
+            Ok(Reply::Watermarks(results)) if results.len() == swaps.len() => (results.into_iter())
+                .map(|result| Ok(Reply::Watermark(result?)))
+                .collect(),
+            Ok(_) => vec![Err(ReplicaError::from_unexpected_reply()); swaps.len()],
+            Err(error) => vec![Err(error); swaps.len()],
         }
     }
 

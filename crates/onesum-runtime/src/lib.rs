@@ -4,11 +4,13 @@
 //! Code that the deterministic simulation runs must use [`run_blocking`], not `spawn_blocking`:
 //! a result from another thread arrives in an order that the seed does not determine.
 
+mod grouped_call;
 mod progress;
 mod shared_call;
 
 use tokio::task::JoinError;
 
+pub use crate::grouped_call::GroupedCall;
 pub use crate::progress::{measure_stall, record_progress, track_progress};
 pub use crate::shared_call::SharedCall;
 

@@ -20,7 +20,7 @@ const MAX_CHECK_AGE: Duration = Duration::from_secs(4);
 pub(super) struct GenerationCheck {
     quorum: Quorum,
     view: Arc<LedgerView>,
-    /// When the latest successful check began. Its holder makes the next one for all callers.
+    /// The time after which the latest successful check's statuses were requested. Its holder makes the next one for all callers.
     checked_at: Mutex<Option<Instant>>,
 }
 
@@ -45,13 +45,16 @@ impl GenerationCheck {
         if checked_at.is_some_and(|at| at.elapsed() < MAX_CHECK_AGE) {
             return Ok(());
         }
-        let started_at = Instant::now();
-        let states = (self.quorum.fetch_replica_states(self.quorum.peer_count())).await?;
+        let since =
+            Instant::now() - (self.quorum.compute_shared_status_age()).min(MAX_CHECK_AGE / 2);
+        let states = (self.quorum)
+            .fetch_replica_states_since(self.quorum.peer_count(), since)
+            .await?;
         let head = self.view.wait_for(|_| true).await;
         for mark in (states.iter()).filter_map(|(_, state)| state.first_ledger_mark.as_ref()) {
             check_generation(&head, &self.quorum, mark)?;
         }
-        *checked_at = Some(started_at);
+        *checked_at = Some(since);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ pub(crate) use committer::Committer;
 pub(crate) use lost_checkpoints::CheckpointMonitor;
 pub(crate) use pacing::Pacing;
 pub(crate) use progress::CommitProgress;
-pub(crate) use publisher::CoveragePublisher;
+pub(crate) use publisher::{CoveragePublisher, PublisherGroup};
 pub(crate) use queue::{CommitQueue, UploadFailure, ValidatedUpload};
 pub(crate) use receipts::{Membership, Receipts};
 pub(crate) use running_sum::SPARE_SUM_COUNT;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use onesum_enclave::message::{EpochId, Reply, Request};
+use onesum_enclave::message::{EpochId, Reply, Request, Watermark};
 use onesum_log::{self as log, Command};
 use onesum_protocol::{MemberSet, RoundNumber};
 use onesum_sim::history::ReplicaExchange;
@@ -29,12 +29,15 @@ impl SealChecker {
     /// Takes the exchanges in the order of their ends.
     pub fn add_exchange(&mut self, exchange: &ReplicaExchange) {
         match (&exchange.request, &exchange.reply) {
-            (Request::SwapWatermark { epoch, .. }, Reply::Watermark(Some(held)))
-                if held.statement.exclusion.is_final() =>
-            {
-                let seals = self.seals.entry(held.statement.round).or_default();
-                let holders = seals.entry((held.statement.members, *epoch)).or_default();
-                holders.insert(exchange.replica_index);
+            (Request::SwapWatermark { epoch, .. }, Reply::Watermark(Some(held))) => {
+                self.record_watermark(exchange.replica_index, *epoch, &held.statement);
+            }
+            (Request::SwapWatermarks(swaps), Reply::Watermarks(results)) => {
+                for (swap, result) in swaps.iter().zip(results) {
+                    if let Ok(Some(held)) = result {
+                        self.record_watermark(exchange.replica_index, swap.epoch, &held.statement);
+                    }
+                }
             }
             // A proposer that adopts a lock relies on the seal of the first.
             (
@@ -66,6 +69,13 @@ impl SealChecker {
                 "P1, round {round}: a release was proposed before a quorum held its final watermark"
             )
         })
+    }
+
+    fn record_watermark(&mut self, replica_index: u8, epoch: EpochId, watermark: &Watermark) {
+        if watermark.exclusion.is_final() {
+            let seals = self.seals.entry(watermark.round).or_default();
+            (seals.entry((watermark.members, epoch)).or_default()).insert(replica_index);
+        }
     }
 
     fn is_sealed(&self, round: RoundNumber, members: MemberSet) -> bool {

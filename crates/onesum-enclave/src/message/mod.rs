@@ -19,7 +19,8 @@ pub use status::{
     EpochId, LogPosition, Role, Status, StatusReply, TaskStatus, count_required_peers,
 };
 pub use watermark::{
-    Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Watermark,
+    Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_GROUPED_SWAP_COUNT, MAX_LEDGER_MARK_BYTES,
+    Watermark, WatermarkSwap,
 };
 
 /// The launcher's endpoint: a POST of an encoded [`Call`] returns an encoded [`Reply`].
@@ -300,6 +301,9 @@ pub enum Request {
         /// The key of the process that was repaired. Any other process ignores the request.
         ballot_key: PublicKey,
     },
+    /// Up to [`MAX_GROUPED_SWAP_COUNT`] independent [`Request::SwapWatermark`]s, which share one store of the
+    /// state. Returns [`Reply::Watermarks`].
+    SwapWatermarks(Vec<WatermarkSwap>),
 }
 
 impl Request {
@@ -365,6 +369,8 @@ pub enum Reply {
     Watermark(Option<Signed<Watermark>>),
     /// The ledger mark, whether or not the request changed it.
     LedgerMark(Option<Signed<LedgerMark>>),
+    /// The content of each swap's [`Reply::Watermark`] or [`Reply::Refused`], in the order of the request.
+    Watermarks(Vec<Result<Option<Signed<Watermark>>, Refusal>>),
 }
 
 impl Document for Reply {

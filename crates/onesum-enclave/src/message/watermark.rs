@@ -1,13 +1,28 @@
 //! The values that aggregators store in the replicas, to detect a ledger that has lost data.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Hashable, MemberSet, RoundNumber, TaskId};
+use onesum_protocol::{Digest, Hashable, MemberSet, RoundNumber, Signed, TaskId};
+
+use super::EpochId;
 
 /// The longest [`LedgerMark::content`] of the trust file's task.
 pub const MAX_LEDGER_MARK_BYTES: usize = 8192;
 
 /// The same for a created task. Each status and each sealed state has the marks of all tasks.
 pub const MAX_CREATED_MARK_BYTES: usize = 5120;
+
+/// The most swaps in one [`Request::SwapWatermarks`](super::Request::SwapWatermarks). Each refusal can hold a mark.
+pub const MAX_GROUPED_SWAP_COUNT: usize = 64;
+
+/// The fields of one [`Request::SwapWatermark`](super::Request::SwapWatermark).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the request documents the fields")]
+pub struct WatermarkSwap {
+    pub epoch: EpochId,
+    pub mark_digest: Option<Digest>,
+    pub expected: Option<Watermark>,
+    pub new: Signed<Watermark>,
+}
 
 /// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
 ///

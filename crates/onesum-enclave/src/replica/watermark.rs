@@ -8,7 +8,8 @@ use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, Hashable, Signed, TaskId};
 
 use super::Replica;
 use crate::message::{
-    EpochId, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark,
+    EpochId, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_GROUPED_SWAP_COUNT, MAX_LEDGER_MARK_BYTES,
+    Refusal, Reply, Watermark, WatermarkSwap,
 };
 
 impl Replica {
@@ -18,7 +19,7 @@ impl Replica {
         mark_digest: Option<Digest>,
         expected: Option<Watermark>,
         new: Signed<Watermark>,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Option<Signed<Watermark>>, Refusal> {
         let Watermark { task_id, round, .. } = new.statement;
         self.require_voter(epoch)?;
         let (_, record) = self.require_round(task_id, round, DESCRIPTOR_LOOKAHEAD)?;
@@ -30,10 +31,17 @@ impl Replica {
         }
         let held = record.watermarks.get(&round);
         if held.map(|held| held.statement) != expected || held == Some(&new) {
-            return Ok(Reply::Watermark(held.cloned()));
+            return Ok(held.cloned());
         }
         (self.edit_task(task_id)?.watermarks).insert(round, new.clone());
-        Ok(Reply::Watermark(Some(new)))
+        Ok(Some(new))
+    }
+
+    pub(super) fn swap_watermarks(&mut self, swaps: Vec<WatermarkSwap>) -> Result<Reply, Refusal> {
+        Refusal::check_count("swaps", swaps.len(), MAX_GROUPED_SWAP_COUNT)?;
+        let results = (swaps.into_iter())
+            .map(|swap| self.swap_watermark(swap.epoch, swap.mark_digest, swap.expected, swap.new));
+        Ok(Reply::Watermarks(results.collect()))
     }
 
     pub(super) fn swap_ledger_mark(

@@ -6,7 +6,8 @@ use onesum_crypto::{Header, MAX_CLIENTS, MAX_DIMENSION, ReplicaSum, RowSums};
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
     Call, CallKind, MAX_APPEND_COUNT, MAX_ORDERED_REQUEST_BYTES, MAX_REPLY_BYTES,
-    MAX_REQUEST_BYTES, Refusal, Reply, Request, TaskStatus, count_max_batches, count_max_uploads,
+    MAX_REQUEST_BYTES, Refusal, Reply, Request, TaskStatus, WatermarkSwap, count_max_batches,
+    count_max_uploads,
 };
 use onesum_enclave::testing::TestReplica;
 use onesum_enclave::{Platform, SealedUpdate, StartReport};
@@ -318,6 +319,12 @@ fn list_calls() -> Vec<Call> {
             task_id,
             ballot_key: status.attestation.statement.ballot_key,
         },
+        Request::SwapWatermarks(vec![WatermarkSwap {
+            epoch: FOUR.epoch(),
+            mark_digest: None,
+            expected: None,
+            new: sign_watermark(&FOUR, round, 2),
+        }]),
     ];
     let to_call = |request| Call {
         confirmed_task: None,
@@ -384,8 +391,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 12: 8603a38a",
-            "enclave reply 12: 46e397bc",
+            "enclave call 12: 5f94d6a6",
+            "enclave reply 12: 0827d2ff",
             "host frame 5: dded6f58",
             "enclave frame 4: bbc76fcb"
         ]

@@ -1,7 +1,9 @@
 //! The replicas' watermark registers.
 
+use futures::future::join_all;
+use onesum_enclave::message::Request;
 use onesum_protocol::{MemberSet, RoundNumber, Signed};
-use onesum_quorum::testing::TestReplicas;
+use onesum_quorum::testing::{TestReplicas, create_task};
 use onesum_quorum::{Refusal, ReplicaError, Watermark};
 
 use crate::harness::*;
@@ -29,6 +31,61 @@ async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
     let states = quorum.probe_replicas().await;
     for (state, expected) in states.into_iter().zip([low, high.clone(), high]) {
         assert_eq!(state.unwrap().watermarks, [expected]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_swaps_of_several_tasks_share_a_call_and_get_their_own_replies() {
+    let (enclave, creator, _) = start_round().await;
+    let counter = RequestCounter::new(|request| {
+        matches!(
+            request,
+            Request::SwapWatermark { .. } | Request::SwapWatermarks(_)
+        )
+    });
+    let (first_quorum, mut swaps) = (counter.connect(&enclave), Vec::new());
+    let low = sign_watermark(&enclave, ROUND, 1).statement;
+    let finished_round = RoundNumber(0);
+    for (name, round, expected) in [
+        ("a", ROUND, None),
+        ("b", finished_round, None),
+        ("c", ROUND, Some(low)),
+        ("d", ROUND, None),
+    ] {
+        let trust = create_task(&creator, &enclave.fixture, name, |_| {})
+            .await
+            .trust;
+        let watermark = Watermark {
+            task_id: trust.task.id(),
+            round,
+            ..low
+        };
+        let new = Signed::sign(watermark, &enclave.fixture.receipt_key);
+        swaps.push((first_quorum.add_task(trust), expected, new));
+    }
+    assert_all_vote(&first_quorum).await;
+    let replies = join_all(swaps.iter().map(async |(quorum, expected, new)| {
+        let reply = quorum.swap_watermark(0, *expected, new.clone(), |_| true);
+        reply.await.map(|reply| reply.held)
+    }))
+    .await;
+    let [first, last] = [0, 3].map(|index| Some(swaps[index].2.clone()));
+    let refusal = Refusal::RoundFinished { next_round: ROUND };
+    assert_eq!(
+        replies,
+        [
+            Ok(first.clone()),
+            Err(refusal.into()),
+            Ok(None),
+            Ok(last.clone())
+        ]
+    );
+    assert_eq!(counter.take_count(), 1);
+
+    enclave.replicas[0].restart();
+    for (index, expected) in [(0, first), (3, last)] {
+        let state = swaps[index].0.fetch_replica_state(0).await.unwrap();
+        assert_eq!(state.watermarks, Vec::from_iter(expected));
     }
 }
 

@@ -3,65 +3,55 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use onesum_runtime::GroupedCall;
 use onesum_storage::{CommitStatus, Ledger, LedgerError, Transaction};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 /// How long the first transaction of a group waits for others.
 const GROUPING_DELAY: Duration = Duration::from_millis(5);
 
 type CommitResult = Result<CommitStatus, LedgerError>;
-type WaitingCommit = (Transaction, oneshot::Sender<CommitResult>);
 
 /// The group that has not been sent yet.
 #[derive(Default)]
-pub(super) struct GroupedCommits(Arc<Mutex<Vec<WaitingCommit>>>);
+pub(super) struct GroupedCommits(GroupedCall<Transaction, CommitResult>);
 
 impl GroupedCommits {
-    /// Like [`Ledger::commit`]. No other caller may write a key of `transaction`.
+    /// Like [`Ledger::commit`]. No concurrent caller may write a key that `transaction` writes or requires.
     pub async fn commit(&self, ledger: &Arc<dyn Ledger>, transaction: Transaction) -> CommitResult {
-        let (sender, receiver) = oneshot::channel();
+        let group_ledger = Arc::clone(ledger);
+        let send_group = |group| commit_group(group_ledger, group);
+        match (self
+            .0
+            .send_request(transaction.clone(), GROUPING_DELAY, send_group))
+        .await
         {
-            let mut pending = self.0.lock();
-            if pending.is_empty() {
-                tokio::spawn(Self(self.0.clone()).send_pending(ledger.clone()));
-            }
-            pending.push((transaction.clone(), sender));
-        }
-        match receiver.await {
             // The group had no effect, perhaps for the conflict of another task.
-            Ok(Ok(CommitStatus::Conflict)) => ledger.commit(transaction).await,
-            Ok(result) => result,
-            Err(_) => Err(LedgerError::Unavailable("the process is stopping".into())),
+            Some(Ok(CommitStatus::Conflict)) => ledger.commit(transaction).await,
+            Some(result) => result,
+            None => Err(LedgerError::Unavailable("the process is stopping".into())),
         }
     }
+}
 
-    async fn send_pending(self, ledger: Arc<dyn Ledger>) {
-        sleep(GROUPING_DELAY).await;
-        let mut groups: Vec<(Transaction, Vec<_>)> = Vec::new();
-        for (transaction, sender) in std::mem::take(&mut *self.0.lock()) {
-            match groups.last_mut() {
-                Some((group, senders)) if group.has_room_for(&transaction) => {
-                    group.append(transaction);
-                    senders.push(sender);
-                }
-                _ => groups.push((transaction, vec![sender])),
+/// Commits `group` in as few transactions as the ledger's limit allows.
+async fn commit_group(ledger: Arc<dyn Ledger>, group: Vec<Transaction>) -> Vec<CommitResult> {
+    let mut parts: Vec<(Transaction, usize)> = Vec::new();
+    for transaction in group {
+        match parts.last_mut() {
+            Some((part, caller_count)) if part.has_room_for(&transaction) => {
+                part.append(transaction);
+                *caller_count += 1;
             }
+            _ => parts.push((transaction, 1)),
         }
-        let send_group = async |(group, senders): (_, Vec<oneshot::Sender<_>>)| {
-            let result = ledger.commit(group).await;
-            for sender in senders {
-                let _caller_may_be_gone = sender.send(result.clone());
-            }
-        };
-        futures::future::join_all(groups.into_iter().map(send_group)).await;
     }
+    let commit_part = async |(part, caller_count)| vec![ledger.commit(part).await; caller_count];
+    join_all(parts.into_iter().map(commit_part)).await.concat()
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
     use onesum_storage::testing::MemoryLedger;
 
     use super::*;
