@@ -13,7 +13,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::low_priority::LowPriorityQueue;
 
@@ -23,6 +24,9 @@ const MAX_ORDERED_WAIT: Duration = Duration::from_millis(100);
 
 /// A pass has one handshake for this many responses of low priority, so that downloads keep no upload out.
 const RESPONSES_PER_HANDSHAKE: usize = 4;
+
+/// The longest wait for a pass of the background runtime, so that a blocked one does not stop all handshakes.
+const BACKGROUND_PASS_TIMEOUT: Duration = Duration::from_millis(25);
 
 /// The connections that have sent their first bytes. `max_connections` bounds their count.
 #[derive(Default)]
@@ -48,13 +52,26 @@ impl HandshakeQueue {
     }
 
     /// Gives the turns. It never returns, and must be a task of the connections' runtime.
-    pub(crate) async fn dispatch_turns(&self, responses: &LowPriorityQueue) {
+    ///
+    /// Each pass also waits for one of the `background` runtime. The kernel would give its threads only as
+    /// much of a saturated core as those that refuse connections.
+    pub(crate) async fn dispatch_turns(
+        &self,
+        responses: &LowPriorityQueue,
+        background: Option<Handle>,
+    ) {
         let worker_count = Handle::current().metrics().num_workers();
         loop {
             let turn_count = worker_count.max(responses.count_turns() / RESPONSES_PER_HANDSHAKE);
-            match (0..turn_count).take_while(|_| self.give_turn()).count() {
-                0 => self.added.notified().await,
-                _ => yield_now().await,
+            if (0..turn_count).take_while(|_| self.give_turn()).count() == 0 {
+                self.added.notified().await;
+                continue;
+            }
+            yield_now().await;
+            if let Some(runtime) = &background {
+                // A task from another thread overtakes the run queue, unless it yields.
+                let pass = AbortOnDropHandle::new(runtime.spawn(yield_now()));
+                let _elapsed = timeout(BACKGROUND_PASS_TIMEOUT, pass).await;
             }
         }
     }
@@ -101,6 +118,7 @@ mod tests {
     use futures::{FutureExt, poll};
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
+    use tokio::runtime::Builder;
     use tokio::time::advance;
 
     use super::*;
@@ -120,13 +138,38 @@ mod tests {
             assert!(poll!(&mut waiting).is_pending());
             advance(wait).await;
             let responses = LowPriorityQueue::new();
-            let mut dispatching = Box::pin(queue.dispatch_turns(&responses));
+            let mut dispatching = Box::pin(queue.dispatch_turns(&responses, None));
             for pass_count in 1..=3 {
                 assert!(poll!(&mut dispatching).is_pending());
                 assert_eq!(poll!(&mut waiting).is_ready(), pass_count == 3);
                 assert_eq!(*order.borrow(), expected_order[..pass_count]);
             }
         }
+    }
+
+    #[test]
+    fn a_busy_background_runtime_leaves_one_turn_for_each_timeout() {
+        let build_runtime = || {
+            Builder::new_current_thread()
+                .enable_time()
+                .start_paused(true)
+                .build()
+                .unwrap()
+        };
+        // Nothing drives that runtime, as if its tasks occupied it.
+        let background = build_runtime();
+        let (queue, responses) = (HandshakeQueue::default(), LowPriorityQueue::new());
+        build_runtime().block_on(async {
+            let serving = async {
+                tokio::join!(
+                    join_all((0..10).map(|_| queue.wait_in_queue())),
+                    queue.dispatch_turns(&responses, Some(background.handle().clone())),
+                )
+            };
+            let mut serving = Box::pin(serving);
+            let _elapsed = timeout(BACKGROUND_PASS_TIMEOUT * 5 / 2, &mut serving).await;
+            assert_eq!(queue.waiters.lock().by_id.len(), 7);
+        });
     }
 
     #[cfg(target_os = "linux")]

@@ -10,6 +10,7 @@ use axum::Router;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -69,6 +70,8 @@ pub struct Server {
     slots: Arc<Semaphore>,
     spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
+    /// The caller's runtime, if the connections have another. Its tasks go before new connections.
+    background_runtime: Option<Handle>,
 }
 
 impl Server {
@@ -95,6 +98,7 @@ impl Server {
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
             eviction_queue: Arc::new(EvictionQueue::new(config.max_connections)),
+            background_runtime: None,
             spare_slot_count: MAX_SPARE_SLOT_COUNT.min(config.max_connections / 16),
         })
     }
@@ -153,10 +157,13 @@ impl Server {
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });
-        let dispatcher = Arc::clone(&handler);
+        let (dispatcher, background) = (Arc::clone(&handler), self.background_runtime.clone());
         let _dispatching = AbortOnDropHandle::new(tokio::spawn(async move {
             let responses = &dispatcher.low_priority_queue;
-            dispatcher.handshake_queue.dispatch_turns(responses).await;
+            dispatcher
+                .handshake_queue
+                .dispatch_turns(responses, background)
+                .await;
         }));
         let connections = TaskTracker::new();
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {
@@ -177,7 +184,7 @@ impl Server {
     ///
     /// However busy the connections are, the caller's own tasks then never queue behind them.
     pub async fn serve_isolated(
-        self,
+        mut self,
         router: Router,
         shutdown: CancellationToken,
         thread_count: NonZeroUsize,
@@ -189,6 +196,7 @@ impl Server {
             .enable_all()
             .build()
             .map_err(TransportError::Runtime)?;
+        self.background_runtime = Some(Handle::current());
         let serving = runtime.spawn(self.serve(router, shutdown));
         // Dropping a runtime would block, which an async context does not allow.
         let _runtime = scopeguard::guard(runtime, tokio::runtime::Runtime::shutdown_background);
