@@ -1,14 +1,15 @@
 //! A batch of uploads that a quorum has checked. Every receipt needs one.
 //!
 //! Invariant: at least one honest replica verified each member's proof and summed its row commitments,
-//! and each seed was checked by an honest holder. Proofs are not stored, so a certificate cannot be
-//! reissued, and stays valid when the roster changes.
+//! and two honest signers checked their seeds, which covers the sum of all. Proofs are not stored, so a
+//! certificate cannot be reissued, and stays valid when the roster changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_crypto::{RowSums, compute_row_sums_digest};
 
+use crate::vote::verify_vote_batch;
 use crate::{
     BatchReply, CertificateError, Digest, Entry, Hashable, Linked, Member, MemberSet, MemberView,
     ModelDigest, PublicKey, Round, Vote, VoteError,
@@ -90,16 +91,14 @@ impl BatchCertificate {
             return Err(BatchError::TooFewVerifiers);
         }
         let keys = list_signer_keys(round, self.link_digest)?;
-        for (votes, row_sums_digest) in [
-            (&self.verifier_votes, Some(self.row_sums_digest)),
-            (&self.checker_votes, None),
-        ] {
-            let linked = statement.to_linked(self.link_digest, row_sums_digest);
-            votes
-                .iter()
-                .try_for_each(|vote| vote.verify(&linked, keys))?;
-        }
-        Ok(())
+        let [verified, checked] = [Some(self.row_sums_digest), None]
+            .map(|row_sums_digest| statement.to_linked(self.link_digest, row_sums_digest));
+        let verifier_votes = self.verifier_votes.iter().map(|vote| (vote, &verified));
+        let checker_votes = self.checker_votes.iter().map(|vote| (vote, &checked));
+        Ok(verify_vote_batch(
+            verifier_votes.chain(checker_votes),
+            keys,
+        )?)
     }
 
     /// Runs [`Self::verify`], and checks that `entries` and `row_sums` are the certified ones.

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::signing::SignatureClaim;
 use crate::{Hashable, PublicKey, Signature, SigningKey};
 
 /// A signature by the key at one index of a list of voting, ballot or owner keys.
@@ -49,6 +50,22 @@ pub fn verify_votes(
         return Err(VoteError::RepeatedSigner);
     }
     (votes.iter()).try_for_each(|vote| vote.verify(statement, keys))
+}
+
+/// Gives the verdict of [`Vote::verify`] on each of `votes` and its statement, from one group equation if all are valid.
+pub(crate) fn verify_vote_batch<'a, T: Hashable + 'a>(
+    mut votes: impl Iterator<Item = (&'a Vote, &'a T)> + Clone,
+    keys: &[PublicKey],
+) -> Result<(), VoteError> {
+    let to_claim = |(vote, statement): (&Vote, &T)| {
+        let key = keys.get(usize::from(vote.signer_index))?;
+        Some(SignatureClaim::new(*key, statement, vote.signature))
+    };
+    let claims: Option<Vec<_>> = votes.clone().map(to_claim).collect();
+    if claims.is_some_and(|claims| SignatureClaim::verify_batch(claims.into_iter()).is_ok()) {
+        return Ok(());
+    }
+    votes.try_for_each(|(vote, statement)| vote.verify(statement, keys))
 }
 
 /// Why a list of votes was rejected.
