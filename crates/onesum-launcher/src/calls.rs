@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 use onesum_enclave::host::{HostFrame, write_frame, write_request_prefix};
@@ -25,6 +26,8 @@ pub(crate) struct Call {
 pub(crate) struct Caller {
     pub is_job: bool,
     pub reply_sender: oneshot::Sender<Vec<u8>>,
+    /// Gets the time at which a worker starts the job.
+    pub start_sender: Option<oneshot::Sender<Instant>>,
     /// Held until the reply or the job's start, also if the caller disconnects. This bounds every queue on its path.
     pub slot: Option<OwnedSemaphorePermit>,
 }
@@ -69,8 +72,13 @@ impl PendingCalls {
     }
 
     /// Returns `false` unless the request `id` is pending.
-    pub fn release_slot(&self, id: u64) -> bool {
-        (self.0.lock().get_mut(&id)).is_some_and(|caller| caller.slot.take().is_some())
+    pub fn record_job_start(&self, id: u64) -> bool {
+        (self.0.lock().get_mut(&id)).is_some_and(|caller| {
+            if let Some(sender) = caller.start_sender.take() {
+                let _caller_has_disconnected = sender.send(Instant::now());
+            }
+            caller.slot.take().is_some()
+        })
     }
 
     pub fn take_caller(&self, id: u64) -> Option<Caller> {

@@ -99,6 +99,7 @@ mod tests {
         let caller = Caller {
             is_job: false,
             reply_sender,
+            start_sender: None,
             slot: None,
         };
         writer.hold_reply(caller, b"reply".into()).unwrap();

@@ -18,14 +18,14 @@ use onesum_protocol::{
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::balancer::{FAILURE_COOLDOWN, OVERTAKEN_COOLDOWN, Signers};
+use crate::balancer::{BatchSlot, Signers};
 use crate::forwarding::Recipient;
 use crate::gather::require_replica;
 use crate::repair::Repair;
 use crate::tally::{Answer, Need, Tally};
 use crate::{Quorum, QuorumError, ReplicaError, StoredBatch};
 
-/// Bounds the wait for a slot and the calls together.
+/// Bounds the calls for one batch.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The least wait for a reply before another replica is asked, besides the round trip.
@@ -93,50 +93,23 @@ struct Certifier<'a> {
 
 impl Quorum {
     /// The most uploads of `task` for one [`Self::certify_batch`]: as many as fit a request, or fewer while the
-    /// replicas are slow.
-    pub fn get_max_batch_size(&self, task: &onesum_protocol::Task) -> usize {
+    /// replicas are slow or their speed is unknown. The first of them has waited since `queued_at`.
+    pub fn get_max_batch_size(&self, task: &onesum_protocol::Task, queued_at: Instant) -> usize {
         let max_count = onesum_enclave::message::count_max_uploads(task);
-        max_count.min(self.0.balancer.get_batch_limit())
+        max_count.min(self.0.balancer.get_batch_limit(queued_at))
     }
 
-    /// Certifies those of `uploads` that are valid. They must be of distinct devices, and have passed
-    /// the checks of their entries and bodies.
-    ///
-    /// Any number of batches may be passed at once, which then queue. Dropping the future withdraws
-    /// the batch from the replicas that have not started it.
-    ///
-    /// # Panics
-    /// If there are more than [`MAX_BATCH_SIZE`] uploads.
+    /// Waits for a slot, and calls [`BatchSlot::certify_batch`]. One timeout bounds both.
     pub async fn certify_batch(
         &self,
         round: &Round,
         uploads: &[UploadPrefix],
     ) -> Result<Certification, QuorumError> {
-        assert!(
-            uploads.len() <= MAX_BATCH_SIZE,
-            "uploads exceeds MAX_BATCH_SIZE"
-        );
-        let certify = async {
-            let (_slots, batch_number) = self.0.balancer.start_batch(uploads.len()).await;
-            self.load_state().await?;
-            let signer_count = round.seed_count().min(self.replica_set().replica_count());
-            let certifier = Certifier {
-                quorum: self,
-                round,
-                uploads,
-                batch_number,
-                earlier_signers: self.0.balancer.find_signers(uploads).unwrap_or_default(),
-                tally: Tally::new(uploads.len(), signer_count, round.quorum_size()),
-                pending: FuturesUnordered::new(),
-                start_times: BTreeMap::new(),
-                max_latency: None,
-                repairs: BTreeMap::new(),
-                failures: Vec::new(),
-            };
-            certifier.run().await
-        };
-        (timeout(BATCH_TIMEOUT, certify).await)
-            .map_err(|_| QuorumError::BatchTimeout(BATCH_TIMEOUT))?
+        with_batch_timeout(async {
+            let slot = self.reserve_batch(|| uploads.len()).await;
+            slot.certify_batch(round, uploads).await
+        })
+        .await
     }
 
     /// Asks one replica to vote on the uploads at `indexes`, with `forwarded` instead of their envelopes.
@@ -235,6 +208,52 @@ impl Quorum {
     }
 }
 
+impl BatchSlot<'_> {
+    /// Certifies those of `uploads` that are valid. They must be of distinct devices, and have passed
+    /// the checks of their entries and bodies.
+    ///
+    /// Dropping the future withdraws the batch from the replicas that have not started it.
+    ///
+    /// # Panics
+    /// If there are more than [`MAX_BATCH_SIZE`] uploads.
+    pub async fn certify_batch(
+        self,
+        round: &Round,
+        uploads: &[UploadPrefix],
+    ) -> Result<Certification, QuorumError> {
+        assert!(
+            uploads.len() <= MAX_BATCH_SIZE,
+            "uploads exceeds MAX_BATCH_SIZE"
+        );
+        let quorum = self.quorum;
+        with_batch_timeout(async {
+            quorum.load_state().await?;
+            let signer_count = round.seed_count().min(quorum.replica_set().replica_count());
+            let certifier = Certifier {
+                quorum,
+                round,
+                uploads,
+                batch_number: self.batch_number,
+                earlier_signers: quorum.0.balancer.find_signers(uploads).unwrap_or_default(),
+                tally: Tally::new(uploads.len(), signer_count, round.quorum_size()),
+                pending: FuturesUnordered::new(),
+                start_times: BTreeMap::new(),
+                max_latency: None,
+                repairs: BTreeMap::new(),
+                failures: Vec::new(),
+            };
+            certifier.run().await
+        })
+        .await
+    }
+}
+
+async fn with_batch_timeout(
+    certify: impl Future<Output = Result<Certification, QuorumError>>,
+) -> Result<Certification, QuorumError> {
+    (timeout(BATCH_TIMEOUT, certify).await).map_err(|_| QuorumError::BatchTimeout(BATCH_TIMEOUT))?
+}
+
 impl<'a> Certifier<'a> {
     async fn run(mut self) -> Result<Certification, QuorumError> {
         let mut stalled_at = None;
@@ -323,13 +342,9 @@ impl<'a> Certifier<'a> {
                 .request_vote(replica_index, round, uploads, request, repair.as_ref())
                 .await?;
             if is_verifier {
-                (quorum.0.balancer).record_latency(
-                    sent_at.elapsed(),
-                    quorum.estimate_round_trip(),
-                    indexes.len(),
-                );
                 let queue_time = quorum.lock_observations(replica_index).queue_time;
-                (quorum.0.balancer).record_queue_time(sent_at.elapsed(), queue_time, indexes.len());
+                let waits = (quorum.estimate_round_trip(), queue_time);
+                (quorum.0.balancer).record_latency(sent_at.elapsed(), waits, indexes.len());
             }
             Ok((answer, repair))
         };
@@ -369,19 +384,13 @@ impl<'a> Certifier<'a> {
                     .any(|&reason| reason == UploadRejection::Envelope)
                 {
                     // After a join, most uploads of the next seconds are sealed to the replaced key.
-                    self.quorum
-                        .0
-                        .balancer
-                        .start_cooldown(replica_index, FAILURE_COOLDOWN);
+                    self.quorum.0.balancer.record_failure(replica_index);
                 }
                 self.tally.record_answer(replica_index, answer);
             }
             Event::Answered(replica_index, Err(error)) => {
                 self.start_times.remove(&replica_index);
-                self.quorum
-                    .0
-                    .balancer
-                    .start_cooldown(replica_index, FAILURE_COOLDOWN);
+                self.quorum.0.balancer.record_failure(replica_index);
                 self.record_failure(replica_index, error);
             }
             Event::Verified(accuser_index, invalid_indexes, is_false) => {
@@ -419,10 +428,7 @@ impl<'a> Certifier<'a> {
 
     fn finish(mut self) -> Result<Certification, QuorumError> {
         for index in self.tally.list_overdue() {
-            self.quorum
-                .0
-                .balancer
-                .start_cooldown(index, OVERTAKEN_COOLDOWN);
+            self.quorum.0.balancer.record_overtaken(index);
         }
         for index in self.tally.list_contradicted() {
             (self.quorum)

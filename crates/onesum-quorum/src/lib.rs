@@ -10,7 +10,7 @@
 //! | `state`, `proposer` | The latest state of the decision log, and the decision of one command |
 //! | `link_request`, `joins` | Changes of the members |
 //! | `status`, `catch_up`, `confirmation`, `watermark`, `inspection` | What each replica holds beside the log |
-//! | `announcement`, `certification`, `tally`, `balancer` | A round's intake |
+//! | `announcement`, `certification`, `tally`, `balancer`, `slots` | A round's intake |
 //! | `batches`, `feed`, `repair`, `forwarding` | Giving each replica its members' seeds |
 //! | `release`, `outcome` | A round's end |
 
@@ -35,6 +35,7 @@ mod proposer;
 mod quorum;
 mod release;
 mod repair;
+mod slots;
 mod state;
 mod status;
 mod tally;
@@ -43,6 +44,7 @@ mod tasks;
 pub mod testing;
 mod watermark;
 
+pub use balancer::BatchSlot;
 pub use batches::{BatchSource, RoundMembers, SharedMembers, SourceError, StoredBatch};
 pub use certification::{BatchRejection, Certification};
 pub use error::{QuorumError, ReplicaError};

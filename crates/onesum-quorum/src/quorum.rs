@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use url::Url;
 
-use crate::balancer::Balancer;
+use crate::balancer::{Balancer, ProcessBalancer};
 use crate::batches::BatchCache;
 use crate::connection::{Connection, Observations};
 use crate::decision_queue::DecisionQueue;
@@ -65,7 +65,13 @@ impl Quorum {
         let connections = links
             .into_iter()
             .map(|link| Connection::new(link, Arc::default()));
-        Self::with_connections(trust, connections.collect(), Arc::default(), Arc::default())
+        Self::with_connections(
+            trust,
+            connections.collect(),
+            Arc::default(),
+            Arc::default(),
+            None,
+        )
     }
 
     fn with_connections(
@@ -73,9 +79,11 @@ impl Quorum {
         connections: Vec<Connection>,
         decision_lock: DecisionLock,
         task_clients: TaskClients,
+        balancer: Option<Balancer>,
     ) -> Self {
+        let create_balancer = || Balancer::new(ProcessBalancer::new(connections.len()).into());
         let client = Self(Arc::new(Shared {
-            balancer: Balancer::new(connections.len()),
+            balancer: balancer.unwrap_or_else(create_balancer),
             task_clients,
             task_id: trust.task.id(),
             deployment_id: trust.task.deployment_id(),
@@ -100,17 +108,24 @@ impl Quorum {
         let connections = (self.0.connections.iter())
             .map(|connection| Connection::new(connection.link.clone(), Arc::default()));
         let decision_lock = self.0.decision_lock.clone();
-        Self::with_connections(trust, connections.collect(), decision_lock, Arc::default())
+        Self::with_connections(
+            trust,
+            connections.collect(),
+            decision_lock,
+            Arc::default(),
+            None,
+        )
     }
 
     /// Like [`Self::with_trust`], for another task of the same process. The clients pass each verified state
-    /// to each other, and share their status requests, so the replicas' load does not grow with their number.
+    /// to each other, and share their status requests and their limit of batches, so the replicas' load does not grow with their number.
     #[must_use]
     pub fn add_task(&self, trust: Trust) -> Self {
         let connections = (self.0.connections.iter())
             .map(|connection| Connection::new(connection.link.clone(), connection.shared.clone()));
         let (lock, clients) = (self.0.decision_lock.clone(), self.0.task_clients.clone());
-        let client = Self::with_connections(trust, connections.collect(), lock, clients);
+        let balancer = Some(self.0.balancer.add_task());
+        let client = Self::with_connections(trust, connections.collect(), lock, clients, balancer);
         if let Some(state) = self.get_state() {
             let _ignored_if_of_another_history = client.store_state(state);
         }

@@ -78,16 +78,22 @@ impl CallMeter {
 
     /// Awaits `call`, and records its duration even if the future is dropped.
     pub async fn measure_call<T>(&self, call: impl Future<Output = T>) -> T {
+        let _pending = self.start_call();
+        call.await
+    }
+
+    /// Measures a call that ends when the result is dropped.
+    pub fn start_call(&self) -> PendingCall<'_> {
         self.pending_count.inc();
-        let _pending = PendingCall {
+        PendingCall {
             meter: self,
             started_at: Instant::now(),
-        };
-        call.await
+        }
     }
 }
 
-struct PendingCall<'a> {
+/// A call from [`CallMeter::start_call`].
+pub struct PendingCall<'a> {
     meter: &'a CallMeter,
     started_at: Instant,
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use onesum_crypto::StagedBody;
@@ -101,12 +102,14 @@ pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
     pub reply: Reply,
-    /// Dropped once the upload is in a batch.
+    /// Dropped once the upload no longer waits for further ones.
     batching_guard: Option<oneshot::Sender<()>>,
     /// Dropped once the upload no longer waits for its first answer from the replicas.
     certification_guard: Option<oneshot::Sender<()>>,
     /// When its last byte arrived.
     pub(super) completed_at: Instant,
+    /// When it last joined the queue for the replicas.
+    pub(super) queued_at: Instant,
     /// Whether it has lost a certificate, because another upload left its batch.
     pub(super) is_recertified: bool,
     _registration: Registration,
@@ -158,6 +161,8 @@ pub(crate) struct CommitQueue {
     validated: Mutex<VecDeque<QueuedUpload>>,
     validated_pushed: Notify,
     batch_requested: Notify,
+    /// Whether the next batch only waits for its slot.
+    is_batch_due: AtomicBool,
     decisions: Mutex<VecDeque<Decision>>,
     decision_pushed: Notify,
     flush_requested: Notify,
@@ -183,6 +188,7 @@ impl CommitQueue {
             batching_guard: None,
             certification_guard: None,
             completed_at: Instant::now(),
+            queued_at: Instant::now(),
             is_recertified: false,
             _registration: Registration::new(&self.queue_times),
         };
@@ -200,8 +206,9 @@ impl CommitQueue {
     ) -> impl Future<Output = Duration> + use<> {
         let ((batching_guard, batched), (guard, dropped)) =
             (oneshot::channel(), oneshot::channel());
-        (pending.batching_guard, pending.certification_guard) = (Some(batching_guard), Some(guard));
-        let queued_at = Instant::now();
+        let (is_filling, queued_at) = (!self.is_batch_due.load(Ordering::Relaxed), Instant::now());
+        pending.batching_guard = is_filling.then_some(batching_guard);
+        (pending.certification_guard, pending.queued_at) = (Some(guard), queued_at);
         (self.validated.lock()).push_back(QueuedUpload { pending, content });
         self.validated_pushed.notify_one();
         async move {
@@ -234,7 +241,8 @@ impl CommitQueue {
 
     /// Returns `uploads` to the front of the queue for the replicas. They do not wait for the batching interval again.
     pub(super) fn requeue_uploads(&self, uploads: Vec<QueuedUpload>) {
-        for upload in uploads.into_iter().rev() {
+        for mut upload in uploads.into_iter().rev() {
+            upload.pending.queued_at = Instant::now();
             self.validated.lock().push_front(upload);
             self.batch_requested.notify_one();
             self.validated_pushed.notify_one();
@@ -288,9 +296,39 @@ impl CommitQueue {
     }
 
     pub(super) async fn wait_for_validated(&self, upload_count: usize) {
-        while self.validated.lock().len() < upload_count {
+        while self.count_validated() < upload_count {
             self.validated_pushed.notified().await;
         }
+    }
+
+    /// Returns the round and the `queued_at` of the first upload that waits for the replicas.
+    pub(super) async fn wait_for_first_validated(&self) -> (RoundNumber, Instant) {
+        loop {
+            if let Some(upload) = self.validated.lock().front() {
+                return (upload.pending.round, upload.pending.queued_at);
+            }
+            self.validated_pushed.notified().await;
+        }
+    }
+
+    pub(super) fn count_validated(&self) -> usize {
+        self.validated.lock().len()
+    }
+
+    /// Notes that the uploads now wait for the replicas, and not for further uploads, until some are removed.
+    pub(super) fn end_filling(&self) {
+        self.is_batch_due.store(true, Ordering::Relaxed);
+        (self.validated.lock().iter_mut()).for_each(|upload| upload.pending.batching_guard = None);
+    }
+
+    /// Answers the uploads of `round` that wait for the replicas.
+    pub(super) fn settle_validated(&self, round: RoundNumber) {
+        self.is_batch_due.store(false, Ordering::Relaxed);
+        let mut uploads = self.validated.lock();
+        let (settled, others): (VecDeque<_>, _) =
+            (uploads.drain(..)).partition(|upload| upload.pending.round == round);
+        *uploads = others;
+        settled.into_iter().for_each(QueuedUpload::settle);
     }
 
     pub async fn wait_for_decided(&self, upload_count: usize) {
@@ -325,14 +363,21 @@ impl CommitQueue {
         uploads.map(|upload| compute_time(&upload.pending)).min()
     }
 
-    /// Takes up to `max_count` of the oldest uploads that wait for the replicas, all of one round.
-    pub(super) fn take_validated(&self, max_count: usize) -> Vec<QueuedUpload> {
+    /// Takes up to `max_count` consecutive uploads that wait for the replicas, all of one round. It starts at the
+    /// first that was queued since `min_time`, or else at the first of all.
+    pub(super) fn take_validated(
+        &self,
+        max_count: usize,
+        min_time: Option<Instant>,
+    ) -> Vec<QueuedUpload> {
+        self.is_batch_due.store(false, Ordering::Relaxed);
         let mut uploads = self.validated.lock();
-        let count = (uploads.iter().take(max_count))
-            .take_while(|upload| upload.pending.round == uploads[0].pending.round)
+        let is_recent = |upload: &QueuedUpload| Some(upload.pending.queued_at) >= min_time;
+        let start = uploads.iter().position(is_recent).unwrap_or(0);
+        let count = (uploads.range(start..).take(max_count))
+            .take_while(|upload| upload.pending.round == uploads[start].pending.round)
             .count();
-        (uploads.range_mut(..count)).for_each(|upload| upload.pending.batching_guard = None);
-        uploads.drain(..count).collect()
+        uploads.drain(start..start + count).collect()
     }
 
     /// Takes the oldest decision, and further ones of its round up to `max_count` uploads in all.

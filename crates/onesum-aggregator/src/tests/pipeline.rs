@@ -3,17 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::future::join_all;
 use futures::stream;
+use futures::{FutureExt, TryFutureExt};
 use onesum_crypto::testing::Check;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Digest, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
+use onesum_quorum::BatchSlot;
 use onesum_quorum::testing::build_prefixes;
 use onesum_state::ledger::{CoveredPrefix, Extent, RoundTimerRecord};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, is_append};
@@ -93,7 +94,7 @@ impl TestCommitter {
         let uploads = build_prefixes(&cluster.enclave.fixture, &self.round, 0..device_count);
         quorum.certify_batch(&self.round, &uploads).await.unwrap();
         assert_eq!(
-            quorum.get_max_batch_size(&quorum.get_trust().task),
+            quorum.get_max_batch_size(&quorum.get_trust().task, Instant::now()),
             MAX_BATCH_SIZE
         );
     }
@@ -137,6 +138,46 @@ async fn a_full_batch_costs_one_request_to_each_replica_of_a_quorum() {
     let earlier_count = count_signed_batches(&cluster);
     committer.commit_uploads(&phones).await;
     assert_eq!(count_signed_batches(&cluster), earlier_count + 3 * 3);
+}
+
+/// Takes every batch slot of the committer's task.
+fn reserve_all_slots(committer: &TestCommitter) -> Vec<BatchSlot<'_>> {
+    let reserve_batch = || committer.node.task.quorum.reserve_batch(|| 1);
+    std::iter::from_fn(|| reserve_batch().now_or_never()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_arrive_while_the_replicas_are_busy_form_one_batch() {
+    let cluster = Cluster::new(2);
+    let committer = TestCommitter::start(&cluster).await;
+    let phones = cluster.prepare_phones(&committer.round, 12);
+    committer.raise_batch_limit(&cluster).await;
+    let (slots, mut results) = (reserve_all_slots(&committer), Vec::new());
+    let earlier_count = count_signed_batches(&cluster);
+    for phone in phones.chunks(1) {
+        results.push(committer.queue_uploads(phone).await);
+        sleep(Duration::from_millis(150)).await;
+    }
+    drop(slots);
+    assert!(join_all(results).await.iter().flatten().all(Result::is_ok));
+    assert_eq!(count_signed_batches(&cluster), earlier_count + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_backlog_does_not_make_a_later_upload_late() {
+    let cluster = Cluster::new(2);
+    let committer = TestCommitter::start(&cluster).await;
+    let phones = cluster.prepare_phones(&committer.round, 41);
+    let mut slots = reserve_all_slots(&committer);
+    let backlog = committer.queue_uploads(&phones[..40]).await;
+    sleep(Duration::from_secs(4)).await;
+    let later_upload = committer.queue_uploads(&phones[40..]).await;
+    slots.drain(..2);
+    assert_eq!(later_upload.await, [Ok(())]);
+    assert!(backlog.await.iter().all(Result::is_ok));
+    // It follows the first batch, which has two uploads.
+    let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
+    assert_eq!(log.members().read().entries()[2], phones[40].entry);
 }
 
 #[tokio::test(start_paused = true)]

@@ -200,8 +200,8 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
     let (enclave, _, round) = start_round().await;
     let uploads = build_prefixes(&enclave.fixture, &round, 0..32);
     for (upload_ms, expected_sizes) in [
-        (1, [2, 4, 8, 16, 32, 32]),
-        (48, [2, 4, 8, 12, 12, 12]),
+        (1, [2, 8, 16, 32, 32, 32]),
+        (48, [2, 8, 12, 12, 12, 12]),
         (200, [2, 3, 3, 3, 3, 3]),
         (400, [2; 6]),
     ] {
@@ -215,7 +215,7 @@ async fn batches_double_in_size_until_their_replies_take_600_ms() {
         let quorum = connect_links(&enclave, links.map(|link| delay_link(link, compute_delay)));
         for expected_size in expected_sizes {
             assert_eq!(
-                quorum.get_max_batch_size(&quorum.get_trust().task),
+                quorum.get_max_batch_size(&quorum.get_trust().task, Instant::now()),
                 expected_size,
                 "{upload_ms} ms"
             );
@@ -246,10 +246,19 @@ async fn a_queue_of_other_tasks_does_not_shrink_batches() {
     let (enclave, _, round) = start_round().await;
     let links = enclave.to_links().into_iter();
     let quorum = connect_links(&enclave, links.map(|link| Arc::new(QueuedLink(link)) as _));
-    let uploads = build_prefixes(&enclave.fixture, &round, 0..1);
-    quorum.certify_batch(&round, &uploads).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(quorum.get_max_batch_size(round.task()), 10);
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..16);
+    for (upload_count, expected_limit) in [(16, 32), (1, 8), (8, 16), (16, 32)] {
+        let batch = &uploads[..upload_count];
+        quorum.certify_batch(&round, batch).await.unwrap();
+        let queued_at = Instant::now();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(
+            quorum.get_max_batch_size(round.task(), queued_at),
+            expected_limit
+        );
+    }
+    // A burst that begins after this pause may meet slower replicas.
+    assert_eq!(quorum.get_max_batch_size(round.task(), Instant::now()), 8);
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,9 +276,9 @@ async fn the_remainder_of_a_batch_goes_to_its_earlier_signers() {
     assert_ne!(list_signers(&uploads[3..]).await, signers);
 }
 
-/// Sends 100 batches to replicas that together certify 15 a second, and 4 s later one more.
+/// Sends 100 batches to replicas that together certify 15 a second, and 4 s later one from another client.
 /// Returns how long that one and the whole backlog take.
-async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Duration) {
+async fn measure_waits_behind_backlog() -> (Duration, Duration) {
     let (load, _) = Load::start().await;
     let links = CallCounts::default().wrap_links(&load.enclave, Duration::from_millis(89));
     let quorums = [(); 2].map(|()| connect_links(&load.enclave, links.clone()));
@@ -279,13 +288,13 @@ async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Durati
         load.certify_batches(quorum, batch_count).await;
         started_at.elapsed()
     };
-    let later_batch = measure_wait(&quorums[usize::from(is_same_client)], 4, 1);
+    let later_batch = measure_wait(&quorums[0], 4, 1);
     join(later_batch, measure_wait(&quorums[1], 0, 100)).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_clients_backlog_does_not_queue_at_slow_replicas() {
-    let (wait, backlog_time) = measure_waits_behind_backlog(false).await;
+    let (wait, backlog_time) = measure_waits_behind_backlog().await;
     assert!(wait < Duration::from_secs(1), "{wait:?}");
     // The calls alone take 6.7 s.
     assert!(
@@ -294,49 +303,115 @@ async fn one_clients_backlog_does_not_queue_at_slow_replicas() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn late_backlog_does_not_make_a_later_batch_late() {
-    let (wait, _) = measure_waits_behind_backlog(true).await;
-    assert!(wait < Duration::from_millis(1_500), "{wait:?}");
+/// One task of a process, with a batch of one upload.
+struct TaskLoad(Quorum, Round, Vec<UploadPrefix>);
+
+impl TaskLoad {
+    /// Returns `task_count` tasks of one process, which uses the links of `wrap_links`.
+    async fn create_tasks(
+        task_count: usize,
+        wrap_links: impl FnOnce(&TestReplicas) -> Vec<Arc<dyn ReplicaLink>>,
+    ) -> (TestReplicas, Vec<Self>) {
+        let (enclave, quorum, _) = start_round().await;
+        let (first_client, mut tasks) = (connect_links(&enclave, wrap_links(&enclave)), Vec::new());
+        for index in 0..task_count {
+            let fixture = create_task(&quorum, &enclave.fixture, &index.to_string(), |_| ()).await;
+            let client = first_client.add_task(fixture.trust.clone());
+            let round = fetch_round(&client, ROUND).await;
+            let uploads = build_prefixes(&fixture, &round, 0..1);
+            tasks.push(Self(client, round, uploads));
+        }
+        (enclave, tasks)
+    }
+
+    async fn certify_batches(&self, batch_count: usize) {
+        let batches = (0..batch_count).map(|_| self.0.certify_batch(&self.1, &self.2));
+        assert!(join_all(batches).await.iter().all(Result::is_ok));
+    }
 }
 
-/// Running replicas, and the one batch that every test repeats.
 /// Counts the calls that stalled replicas get while each of `task_count` tasks of one process certifies
 /// `batch_count` batches. It ends before the first hedge.
 async fn count_concurrent_calls(task_count: usize, batch_count: usize) -> usize {
-    let (enclave, quorum, _) = start_round().await;
     let counts = CallCounts::default();
-    let links = counts.wrap_links(&enclave, Duration::from_secs(60));
-    let (first_client, mut tasks) = (connect_links(&enclave, links), Vec::new());
-    for index in 0..task_count {
-        let fixture = create_task(&quorum, &enclave.fixture, &index.to_string(), |_| ()).await;
-        let client = first_client.add_task(fixture.trust.clone());
-        let round = fetch_round(&client, ROUND).await;
-        tasks.push((client, build_prefixes(&fixture, &round, 0..1), round));
-    }
-    let batches = tasks.iter().flat_map(|(client, uploads, round)| {
-        (0..batch_count).map(move |_| client.certify_batch(round, uploads))
-    });
+    let wrap_links = |enclave: &_| counts.wrap_links(enclave, Duration::from_secs(60));
+    let (_enclave, tasks) = TaskLoad::create_tasks(task_count, wrap_links).await;
+    let batches = tasks.iter().map(|task| task.certify_batches(batch_count));
     let result = timeout(Duration::from_millis(1), join_all(batches)).await;
     assert!(result.is_err(), "no replica has answered");
     counts.sent.load(Ordering::Relaxed)
 }
 
-/// Known issue: Each task has its own limit of batches at the replicas, which all tasks share. So dozens of busy tasks
-/// can queue there for tens of seconds, which delays receipts and results.
-/// Remedy: Give the replicas more CPU, or run fewer busy tasks in one deployment.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the tasks' batch limits multiply")]
 async fn the_same_batches_in_more_tasks_queue_no_more_at_the_replicas() {
     let single_count = count_concurrent_calls(1, 256).await;
     let spread_count = count_concurrent_calls(8, 32).await;
     assert!(single_count > 0);
     assert!(
         spread_count <= 2 * single_count,
-        "known issue: the tasks' batch limits multiply: {spread_count} calls, and {single_count} for one task"
+        "{spread_count} calls, and {single_count} for one task"
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_task_gets_the_next_slots_beside_other_tasks_backlogs() {
+    let (_enclave, tasks) = TaskLoad::create_tasks(4, TestReplicas::to_links).await;
+    let mut held_slots = Vec::new();
+    // One task cannot take every slot, but two can.
+    for (task, slot_count) in tasks.iter().zip([32, 16]) {
+        for _ in 0..slot_count {
+            held_slots.push(task.0.reserve_batch(|| 1).await);
+        }
+    }
+    let granted = std::sync::Mutex::new(Vec::new());
+    let reserve_batch = async |index: usize| {
+        let slot = tasks[index].0.reserve_batch(|| 1).await;
+        granted.lock().unwrap().push(index);
+        sleep(SERVICE_TIME).await;
+        drop(slot);
+    };
+    let task_indexes = [[1; 10], [2; 10]].concat().into_iter().chain([3]);
+    let release_slot = async {
+        sleep(SERVICE_TIME).await;
+        assert_eq!(tasks[0].0.count_waiting_batches(), 21);
+        held_slots.pop();
+    };
+    join(join_all(task_indexes.map(reserve_batch)), release_slot).await;
+    assert_eq!(granted.lock().unwrap()[..7], [1, 2, 3, 1, 2, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_replica_delays_only_one_task_of_a_process() {
+    let (enclave, tasks) = TaskLoad::create_tasks(4, TestReplicas::to_links).await;
+    let start = Instant::now();
+    enclave.replicas[2].set_paused(true);
+    for task in &tasks {
+        for _ in 0..4 {
+            task.certify_batches(1).await;
+        }
+    }
+    assert_eq!(start.elapsed(), Duration::from_millis(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_failed_one_call_is_asked_before_those_of_a_lost_zone() {
+    let (enclave, quorum, round) = start_round_with(6).await;
+    let uploads = build_prefixes(&enclave.fixture, &round, 0..1);
+    (enclave.replicas[4..].iter()).for_each(|replica| replica.set_paused(true));
+    quorum.probe_replicas().await;
+    let slow_batch = quorum.certify_batch(&round, &uploads);
+    enclave.replicas[0].stop();
+    assert!(timeout(SERVICE_TIME, slow_batch).await.is_err());
+    enclave.replicas[0].restart();
+    quorum.fetch_replica_state(0).await.unwrap();
+    let start = Instant::now();
+    for _ in 0..6 {
+        quorum.certify_batch(&round, &uploads).await.unwrap();
+    }
+    assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+/// Running replicas, and the one batch that every test repeats.
 struct Load {
     enclave: TestReplicas,
     round: Round,
