@@ -46,6 +46,8 @@ One run on Zen 3 compared 3104aaf8 with e466635f, which lacks the fifth and the 
 
 ## The batch
 
+[Public weights of the seeds](weighted-link-check.md) later replaced the private ones of this section.
+
 A replica's equation is trilinear in the columns, the key and the mask polynomial, and only the first two belong to an upload. So an upload needs 16 forward transforms: two operands, two folds and
 four primes. The 8 inverse transforms and the inner products with 4.7 MB of polynomials are paid once for a batch. Each index in a batch has its own seed weights, so two uploads' errors cannot cancel.
 With equal weights, `opposite_errors_of_two_uploads_are_found_modulo_every_prime` fails. Centered weights keep the integers of 32 uploads within four primes.
