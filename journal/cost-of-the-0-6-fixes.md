@@ -11,5 +11,9 @@
 | 2 | 51.3; 52.4 | 1.20; 1.20 | 269; 322 |
 | 3 | 61.5; 60.2 | 1.22; 1.24 | 333; 363 |
 
-All six sums were exact. The CPU and the receipts differ by less than equal runs do. The result was 6 to 53 ms later in each pair, and nobody has looked for the cause.
+All six sums were exact. The CPU and the receipts differ by less than equal runs do. The result was 6 to 53 ms later in each pair.
 Full-size rounds, etcd and many tasks were not measured.
+
+**The later results are within the noise.** The time includes the wait for the nodes' next polls of the round, which are 100 ms apart, so it depends on where the deadline falls between two polls.
+The fixes added no step from the close to the outcome. Builds of cfa5e4ac and 0f3c66ad alternated three times on a busy host, with ten rounds of ten phones each, which close and take both decisions.
+From the deadline to the result, the means were 143.8 and 144.5 ms, with standard deviations of 46 and 39 ms. These rounds abort, so they do not show a cost in adding or unmasking a large sum.

@@ -340,6 +340,7 @@ async fn waiting_for_decisions_that_another_process_wins_is_no_progress() {
         (add_tasks(&enclave, &near, 2).await.into_iter())
             .map(|(_, fixture)| far.add_task(fixture.trust)),
     );
+    far.fetch_state().await.unwrap();
     let decide_forever = async {
         for number in 1.. {
             abort_round(&near, &fetch_round(&near, RoundNumber(number)).await).await;
