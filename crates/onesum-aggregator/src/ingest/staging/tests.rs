@@ -215,7 +215,18 @@ impl Run<'_> {
     }
 
     fn poll_request(&mut self, index: usize) {
-        let Some(result) = (&mut self.requests[index].response).now_or_never() else {
+        let (staging, request) = (self.staging, &mut self.requests[index]);
+        let earlier_bytes = staging.measure_usage().received_bytes;
+        let result = (&mut request.response).now_or_never();
+        // Admission measures the links' rates by this count, so it has each new byte once.
+        let received_bytes = staging.measure_usage().received_bytes;
+        let sent_size = (request.position - request.offset) as u64;
+        assert!(
+            received_bytes - earlier_bytes <= sent_size,
+            "seed {}",
+            self.seed
+        );
+        let Some(result) = result else {
             return;
         };
         let (seed, request) = (self.seed, self.requests.swap_remove(index));
@@ -227,6 +238,7 @@ impl Run<'_> {
                 let mut chunks = expected[..offset].to_vec();
                 (body.read_parts(offset, |part| chunks.extend_from_slice(part))).unwrap();
                 assert!(actual == expected && chunks == *expected, "seed {seed}");
+                assert!(received_bytes >= expected.len() as u64, "seed {seed}");
                 match request.offset {
                     0 => Event::Completed,
                     _ => Event::Resumed,
