@@ -10,6 +10,7 @@ Server CPU per update had to fall to 0.75 times that of cfa5e4ac, and the aggreg
 `scenarios/full-size.toml` ran with one aggregator, 1,560 phones in a 45 s round, a median uplink of 20 Mbit/s and resident staging. It had seven vCPUs of an Intel Xeon (model 207), at a load average of 110 to 230.
 A preloaded library hid AVX-512 from `CPUID`, so the aggregator and the generator took their AVX2 paths. The builds had no link-time optimization.
 `perf record -e cpu-clock -F 1000` sampled the round up to its last upload. 0f3c66ad alternated three times with the changes of this page and of [the generator's](generator-cost.md), with a new seed for each pair. All six sums were exact.
+The later build also had 9d91149c, which changes the replicas' accumulators.
 
 ## Where the time goes
 
@@ -25,12 +26,12 @@ Figures are ms per member, in run order. About 1.23 uploads' worth of bytes arri
 | **The fold** | 1.68, 1.79, 2.19 | **1.56, 1.58, 1.92** | 1.2 | Memory |
 | Column weights, their residues, the syndromes | 2.01, 2.06, 2.53 | 2.21, 2.09, 2.58 | 1.5 | 1.8 million lookups |
 | Addition | 1.63, 1.55, 1.69 | 1.59, 1.55, 1.75 | 1.2 | Memory |
-| **Checkpoints: copy, hash, encrypt, send** | 1.39, 1.38, 2.15 | **1.28, 1.25, 1.96** | | The count of commits: 51 to 54, and over 90 in the third pair |
+| **Checkpoints: copy, hash, encrypt, send** | 1.39, 1.38, 2.15 | **1.28, 1.25, 1.96** | | The count of commits: 51 to 54, and over 90 in the third pair, whose round was extended |
 | The rest of the kernel | 1.60, 1.57, 1.92 | 1.60, 1.52, 1.93 | | |
 | Records, HTTP, signatures, handshakes, allocator | 4.42, 4.38, 5.50 | 4.47, 4.61, 5.83 | | Cold code: no function but `memmove` has over 0.15 |
 | **Aggregator** | 23.0, 22.8, 27.3 | 22.9, 22.6, 27.5 | | |
 
-The rows that no change touched were 0.2 to 0.9 ms slower in the later runs, which hides the gain in the total. So each gain is read from its own row.
+The rows that no change touched were 0.4 to 0.9 ms slower in the later runs, which hides the gain in the total. So each gain is read from its own row.
 
 ## Changes
 
@@ -72,7 +73,7 @@ Gains are estimates.
 
 ## What stands in the way
 
-BLAKE3, AES-GCM and four passes over memory are 13 of the 23 ms, and each pass or primitive that has a limit above is within 1.3 times of it. BLAKE3 leaves the memory idle for 5 ms, but its assembly
+BLAKE3, AES-GCM and four passes over memory are 13 of the 23 ms, and each pass or primitive that has a limit above is within about 1.3 times of it. BLAKE3 leaves the memory idle for 5 ms, but its assembly
 has no place for another stream's prefetches. The body's digest is part of the upload format.
 
 A commit starts when its oldest upload is one interval old, so slow replicas shorten the interval, down to half. At 0f3c66ad, a loaded host committed every 0.58 s in place of 1.1.
