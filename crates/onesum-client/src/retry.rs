@@ -36,6 +36,9 @@ const MAX_OVERLOADS_WITHOUT_PAUSE: u32 = 2;
 const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
+/// For an upload, that pause is at least `Retry-After`, up to a limit that each further reply raises by this much.
+const SHARED_RETRY_AFTER_STEP: Duration = Duration::from_secs(5);
+
 /// Once this many URLs have refused an upload as `overloaded`, it retries at those, whose connections are open.
 /// Another URL waits for `Retry-After` too, within these bounds, and twice as long after each further refusing URL.
 const MAX_REFUSING_URLS_WITHOUT_PAUSE: usize = 2;
@@ -362,11 +365,13 @@ impl RetryPolicy {
         if error.code() == Some(ErrorCode::Overloaded) {
             self.overload_count = self.overload_count.saturating_add(1);
             let step_count = (self.overload_count).saturating_sub(MAX_OVERLOADS_WITHOUT_PAUSE);
-            let pause = (OVERLOAD_PAUSE_STEP * step_count).min(MAX_OVERLOAD_PAUSE);
-            self.paused_until = now.saturating_add(add_jitter(pause));
+            let mut pause = (OVERLOAD_PAUSE_STEP * step_count).min(MAX_OVERLOAD_PAUSE);
             if self.first_overload_at.is_some() {
-                self.delay_new_urls(retry_after.unwrap_or_default(), now);
+                let retry_after = retry_after.unwrap_or_default().min(MAX_RETRY_AFTER);
+                self.delay_new_urls(retry_after, now);
+                pause = pause.max(retry_after.min(SHARED_RETRY_AFTER_STEP * step_count));
             }
+            self.paused_until = now.saturating_add(add_jitter(pause));
         }
         let state = &mut self.urls[self.url_index];
         let backoff = FIRST_BACKOFF

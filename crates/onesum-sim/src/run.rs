@@ -84,7 +84,8 @@ pub(crate) struct TaskTarget<'a> {
 impl Resources {
     pub fn start(scenario: &Scenario) -> Result<Self, SimulationError> {
         let pool_count = scenario.tasks.count.min(2).into();
-        let slot_count = fit_open_file_limit(scenario.generator.max_active_phones, pool_count);
+        let (slot_count, spare_count) =
+            fit_open_file_limit(scenario.generator.max_active_phones, pool_count);
         let start_workers = |thread_count| {
             (Workers::start(thread_count, scenario.generator.nice).map(Arc::new))
                 .map_err(SimulationError::Threads)
@@ -94,7 +95,7 @@ impl Resources {
             audit_workers: start_workers(count_cores().div_ceil(4))?,
             link_threads: LocalPoolHandle::new(count_cores().div_ceil(2)),
             slot_count,
-            upload_slots: UploadSlots::new(slot_count).into(),
+            upload_slots: UploadSlots::new(slot_count, spare_count).into(),
             download_slots: Semaphore::new(slot_count).into(),
         })
     }
@@ -435,9 +436,10 @@ async fn run_rounds(
 }
 
 /// Raises the open-file limit, and returns how many phones of each of `pool_count` pools may upload, and download, at once.
-fn fit_open_file_limit(max_active_phones: usize, pool_count: u64) -> usize {
+/// The second count is that of each pool's further connections.
+fn fit_open_file_limit(max_active_phones: usize, pool_count: u64) -> (usize, usize) {
     let limit = onesum_transport::raise_open_file_limit();
-    // A fifth is left for second connections: probes, duplicates and connections being closed.
+    // A fifth is left for second connections: hedges, probes, models and duplicates.
     let available = usize::try_from(limit.saturating_sub(RESERVED_FILE_COUNT) / 5 * 2 / pool_count)
         .unwrap_or(usize::MAX)
         .max(1);
@@ -446,5 +448,6 @@ fn fit_open_file_limit(max_active_phones: usize, pool_count: u64) -> usize {
             "the open-file limit of {limit} lowers generator.max_active_phones to {available}"
         );
     }
-    max_active_phones.min(available)
+    let spare_count = available.div_ceil(2).min(Semaphore::MAX_PERMITS);
+    (max_active_phones.min(available), spare_count)
 }

@@ -48,6 +48,10 @@ pub struct Aggregators {
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// When each URL last timed out, unless it has answered since.
     timeout_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
+    /// The timeouts since any URL last answered.
+    pub(super) timeout_count: Arc<AtomicUsize>,
+    /// How long the latest reply to a hedged request took.
+    pub(super) reply_latency: Arc<Mutex<Duration>>,
     /// The URLs that have not refused the size of an upload.
     pub(super) admitting_urls: Arc<Mutex<BTreeSet<Url>>>,
     /// Set for requests whose replies depend on the epoch.
@@ -91,6 +95,8 @@ impl Aggregators {
             preferred_index: Arc::default(),
             reply_times: Arc::default(),
             timeout_times: Arc::default(),
+            timeout_count: Arc::default(),
+            reply_latency: Arc::default(),
             admitting_urls: Arc::default(),
             known_progress: None,
             is_cache: false,
@@ -418,6 +424,7 @@ impl Aggregators {
     /// Aggregators are lost together with their zone, so no earlier reply of any URL counts afterwards.
     pub(super) fn record_timeout(&self, url_index: usize) {
         self.reply_times.lock().clear();
+        self.timeout_count.fetch_add(1, Ordering::Relaxed);
         (self.timeout_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
     }
 
@@ -492,6 +499,7 @@ impl Aggregators {
         let response = self.transport.send(request).await?;
         (self.reply_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
         self.timeout_times.lock().remove(&self.urls[url_index]);
+        self.timeout_count.store(0, Ordering::Relaxed);
         Ok(response)
     }
 

@@ -4,6 +4,7 @@
 //! costs a second small request, never a failure. Bodies are not hedged. They go to a URL that has just
 //! answered.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -19,6 +20,15 @@ use crate::{ClientError, RequestError};
 /// What a dead URL costs. TCP, TLS and a request take three round trips, so a healthy URL is hedged
 /// only above a round trip of 130 ms, and only on a new connection.
 pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
+
+/// After a slow reply, the delay is this many times its latency, up to the maximum. A slow link or a busy service
+/// would otherwise get three connections for every request.
+const HEDGE_LATENCY_FACTOR: u32 = 2;
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+/// The least delay once [`MAX_ATTEMPT_COUNT`] requests in a row have timed out. The service is then more probably
+/// saturated than each of those URLs dead, and every hedge would take one more of its connections.
+const SILENT_SERVICE_HEDGE_DELAY: Duration = Duration::from_secs(6);
 
 /// Bounds the requests of one operation at a service that is slow everywhere.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -67,7 +77,7 @@ impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
                     tokio::select! {
                         biased;
                         Some((url_index, result)) = self.replies.next() => {
-                            self.starts.retain(|&(index, _)| index != url_index);
+                            self.finish_attempt(failover, url_index, result.is_ok());
                             failover.select_url(url_index);
                             return Ok((url_index, result));
                         }
@@ -81,13 +91,27 @@ impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
             self.starts.push((url_index, Instant::now()));
         }
     }
+
+    fn finish_attempt(&mut self, failover: &Failover<'_>, url_index: usize, has_reply: bool) {
+        for (_, started_at) in self.starts.extract_if(.., |(index, _)| *index == url_index) {
+            if has_reply && self.server_wait.is_zero() {
+                *failover.aggregators.reply_latency.lock() = started_at.elapsed();
+            }
+        }
+    }
 }
 
 /// Attempts at URLs that have timed out are spread over their growing timeouts. During an outage of all,
 /// one then starts every few seconds, instead of all at once after each timeout.
 fn choose_hedge_delay(failover: &Failover<'_>, url_index: usize) -> Duration {
-    (failover.policy.get_extended_timeout(url_index))
-        .map_or(HEDGE_DELAY, |timeout| timeout / MAX_ATTEMPT_COUNT as u32)
+    let latency = *failover.aggregators.reply_latency.lock();
+    let delay = (latency * HEDGE_LATENCY_FACTOR).clamp(HEDGE_DELAY, MAX_HEDGE_DELAY);
+    let delay = (failover.policy.get_extended_timeout(url_index))
+        .map_or(delay, |timeout| timeout / MAX_ATTEMPT_COUNT as u32);
+    match failover.aggregators.timeout_count.load(Ordering::Relaxed) {
+        ..MAX_ATTEMPT_COUNT => delay,
+        _ => delay.max(SILENT_SERVICE_HEDGE_DELAY),
+    }
 }
 
 impl Failover<'_> {

@@ -35,6 +35,10 @@ const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// The wait for `100 Continue`, after which a body is sent anyway. A proxy may not forward it.
 const CONTINUE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// An unused connection is closed after one to two times this. It outlasts a short `Retry-After`, but the devices
+/// that wait longer would fill the aggregators' connection limits.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+
 type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
 
 /// A request or reply body. The chunks of an upload share the body's memory.
@@ -140,6 +144,7 @@ impl ConnectionPool {
             .map_err(|error| ClientError::HttpSetup(describe_root_cause(&*error)))?;
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
             .http1_max_buf_size(MAX_BUFFER_BYTES)
             .build(connector);
         Ok(Self { client, settings })

@@ -54,9 +54,6 @@ const PROBED_OTHER_COUNT: usize = 2;
 /// The wait for those, after which it asks as many more. The first may have been lost with the upload's zone.
 const SECOND_PROBE_DELAY: Duration = HEDGE_DELAY.saturating_mul(3);
 
-/// In the order of [`Aggregators::order_for_group`], the first URL that the upload's group does not share.
-const FIRST_UNSHARED_URL_INDEX: usize = 2;
-
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
     ///
@@ -75,8 +72,6 @@ impl Aggregators {
         let uploader = Uploader {
             aggregators,
             group,
-            overflow_index: (reordered.is_some())
-                .then_some(FIRST_UNSHARED_URL_INDEX % self.urls().len()),
             needs_admission_probe: false,
             trust,
             device,
@@ -100,8 +95,6 @@ struct Uploader<'a> {
     device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
     group: Option<UploadGroup>,
-    /// The URL that follows the first `overloaded`, so that a group which is too busy spreads over all.
-    overflow_index: Option<usize>,
     /// Whether the next send has only the last byte.
     needs_admission_probe: bool,
     receipt_header: Option<(&'static str, String)>,
@@ -252,9 +245,6 @@ impl Uploader<'_> {
                     if error.code() == Some(ErrorCode::Overloaded) && self.spent_bytes == 0 =>
                 {
                     self.failover.record_failure(error, reply.retry_after)?;
-                    if let Some(url_index) = self.overflow_index.take() {
-                        self.failover.policy.select_url(url_index);
-                    }
                     (has_reply, self.needs_admission_probe) = (false, true);
                     NextRequest::Send { offset: 0 }
                 }

@@ -81,6 +81,18 @@ async fn a_hedge_that_fails_does_not_cancel_a_slow_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_first_request_to_a_slow_service_is_hedged() {
+    let mock = Mock::new(1);
+    let client = mock.build_client(NODE_COUNT);
+    let (delay, reply) = (Duration::from_secs(1), (200, mock.describe_open_round()));
+    mock.inject_always("", Fault::AnswerAfter { delay, reply });
+    for _ in 0..5 {
+        client.fetch_open_round().await.unwrap();
+    }
+    assert_eq!(mock.count_requests(""), NODE_COUNT + 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_service_that_was_silent_everywhere_is_found_soon_after_its_return() {
     for outage_seconds in [1, 6, 10, 20, 45, 100] {
         let mock = Mock::new(1);

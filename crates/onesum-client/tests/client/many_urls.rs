@@ -106,12 +106,51 @@ async fn the_groups_of_a_lost_aggregator_stay_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_group_that_its_aggregator_refuses_spreads_at_once() {
+async fn a_refused_group_moves_to_its_backup_at_once_and_then_spreads() {
     let (scenario, started_at) = (Scenario::new(1), Instant::now());
     (scenario.mock).inject_always("PUT node0", Fault::Reject(ErrorCode::Overloaded, Some(5)));
     scenario.upload_entries(60).await;
-    assert!(scenario.list_nodes("PUT").len() > 5);
-    assert_eq!(started_at.elapsed(), Duration::ZERO);
+    let nodes = scenario.list_nodes("PUT");
+    assert_eq!((nodes.len(), started_at.elapsed()), (2, Duration::ZERO));
+
+    scenario.mock.clear_faults();
+    for index in nodes {
+        let refusal = Fault::Reject(ErrorCode::Overloaded, Some(5));
+        scenario
+            .mock
+            .inject_always(format!("PUT node{index}").leak(), refusal);
+    }
+    scenario.upload_entries(60).await;
+    assert!(scenario.list_nodes("PUT").len() > 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_overload_gets_one_request_for_each_retry_after() {
+    let scenario = Scenario::new(0);
+    (scenario.mock).inject_times("PUT", 20, Fault::Reject(ErrorCode::Overloaded, Some(10)));
+    scenario
+        .build_client(true)
+        .await
+        .upload(&scenario.upload)
+        .await
+        .unwrap();
+    for pair in scenario.mock.list_requests("PUT")[3..=20].windows(2) {
+        assert!(pair[1].sent_at - pair[0].sent_at >= Duration::from_secs(10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_that_is_silent_everywhere_gets_few_requests() {
+    let scenario = Scenario::new(0);
+    let client = scenario.build_client(true).await;
+    scenario.mock.inject_always("", Fault::Hang);
+    let request = timeout(
+        Duration::from_secs(30),
+        client.retry_during_outage(|| client.fetch_open_round()),
+    );
+    assert!(request.await.is_err());
+    let request_count = scenario.mock.count_requests("");
+    assert!(request_count <= 15, "{request_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,16 +18,23 @@ const MIN_FREE_SLOT_COUNT: usize = 256;
 
 /// The connections that the uploading phones of some tasks may have.
 pub(crate) struct UploadSlots {
+    slot_count: usize,
+    spare_count: usize,
     permits: Arc<Semaphore>,
+    /// For the connections of a phone beyond the one that its upload slot or download slot counts.
+    spare_permits: Arc<Semaphore>,
     /// Only the new phone that holds this waits for a permit, so a phone that has yielded passes all others. Its
     /// client's timeout covers its wait, and each timeout would otherwise send it to the back of the queue.
     new_phone_turn: tokio::sync::Mutex<()>,
 }
 
 impl UploadSlots {
-    pub fn new(slot_count: usize) -> Self {
+    pub fn new(slot_count: usize, spare_count: usize) -> Self {
         Self {
+            slot_count,
+            spare_count,
             permits: Semaphore::new(slot_count).into(),
+            spare_permits: Semaphore::new(spare_count).into(),
             new_phone_turn: Default::default(),
         }
     }
@@ -42,8 +49,15 @@ impl UploadSlots {
         permit.map_or(UploadSlot::Unneeded, UploadSlot::Held)
     }
 
-    fn acquire_spare_permit(&self) -> Option<OwnedSemaphorePermit> {
-        (self.permits.clone().try_acquire_owned().ok()).filter(|_| !self.is_scarce())
+    /// Returns a permit for a connection that may stay idle, unless that could keep another phone from a request.
+    fn acquire_idle_permit(&self) -> Option<OwnedSemaphorePermit> {
+        let pools = [
+            (&self.permits, self.slot_count),
+            (&self.spare_permits, self.spare_count),
+        ];
+        let (permits, _) =
+            (pools.into_iter()).find(|(permits, count)| permits.available_permits() > count / 2)?;
+        permits.clone().try_acquire_owned().ok()
     }
 
     fn is_scarce(&self) -> bool {
@@ -61,9 +75,11 @@ pub(super) enum UploadSlot {
     Yielded,
 }
 
-/// While slots are scarce, a phone keeps no connection to an aggregator that it has left. If it is refused, it closes
-/// all and yields its slot. Otherwise the phones that wait to retry would keep new ones from starting, and the
-/// generator could not exceed a capacity.
+/// The connections of one client. While descriptors are scarce, it keeps none to an aggregator that it has left, and
+/// its hedges wait for a spare one.
+///
+/// While slots are scarce, a phone that is refused closes its connections and yields its slot. Otherwise the
+/// phones that wait to retry would keep new ones from starting, and the generator could not exceed a capacity.
 pub(super) struct Connections {
     fleet: Arc<Fleet>,
     sender: Sender,
@@ -73,7 +89,7 @@ pub(super) struct Connections {
 #[derive(Default)]
 struct ConnectionPool {
     http: Option<HttpTransport>,
-    /// The aggregators that `http` has asked. Each after the first takes a further slot.
+    /// The aggregators that `http` has asked. Each after the first has a permit.
     permits: HashMap<Option<Authority>, Option<OwnedSemaphorePermit>>,
 }
 
@@ -86,24 +102,28 @@ impl Connections {
         }
     }
 
-    fn get_transport(&self, authority: Option<Authority>) -> Result<HttpTransport, RequestError> {
-        let is_uploading = matches!(*self.sender.slot.lock(), UploadSlot::Held(_));
+    /// Also returns whether a permit counts the connection.
+    fn get_transport(
+        &self,
+        authority: Option<Authority>,
+    ) -> Result<(HttpTransport, bool), RequestError> {
         let mut pool = self.pool.lock();
-        if is_uploading && !pool.permits.contains_key(&authority) {
-            let permit =
-                (pool.http.as_ref()).and_then(|_| self.fleet.upload_slots.acquire_spare_permit());
+        if !pool.permits.contains_key(&authority) {
+            let slots = &self.fleet.upload_slots;
+            let permit = (pool.http.as_ref()).and_then(|_| slots.acquire_idle_permit());
             if permit.is_none() {
                 *pool = ConnectionPool::default();
             }
-            pool.permits.insert(authority, permit);
+            pool.permits.insert(authority.clone(), permit);
         }
+        let has_permit = pool.permits[&authority].is_some();
         if let Some(http) = &pool.http {
-            return Ok(http.clone());
+            return Ok((http.clone(), has_permit));
         }
         let transport =
             HttpTransport::new(self.fleet.trust.tls_authority.as_deref(), &self.fleet.urls);
         let transport = transport.map_err(|error| RequestError::Connection(error.to_string()))?;
-        Ok(pool.http.insert(transport).clone())
+        Ok((pool.http.insert(transport).clone(), has_permit))
     }
 }
 
@@ -119,7 +139,14 @@ impl Transport for Connections {
             let slot = slots.acquire_slot().await;
             *own_slot.lock() = slot;
         }
-        let transport = self.get_transport(request.uri().authority().cloned())?;
+        let (transport, has_permit) = self.get_transport(request.uri().authority().cloned())?;
+        let slot_user = (!has_permit)
+            .then(|| self.sender.slot_user.try_lock().ok())
+            .flatten();
+        let _spare_permit = match has_permit || slot_user.is_some() {
+            true => None,
+            false => slots.spare_permits.acquire().await.ok(),
+        };
         let response = transport.send(request).await?;
         let mut own_slot = own_slot.lock();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE
@@ -141,7 +168,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_phone_that_has_yielded_waits_behind_at_most_one_new_phone() {
-        let slots = UploadSlots::new(1);
+        let slots = UploadSlots::new(1, 1);
         let first_slot = slots.acquire_first_slot().await;
         let order = Mutex::new(Vec::new());
         let run_phone = async |index: usize| {

@@ -78,6 +78,8 @@ pub(super) struct Sender {
     pub body: Arc<OnceLock<Weak<Body>>>,
     pub lag: TransferLag,
     pub slot: Arc<Mutex<UploadSlot>>,
+    /// Held by the request whose connection the phone's slot counts.
+    pub slot_user: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(super) struct Link {
