@@ -65,7 +65,11 @@ pub enum BatchRejection {
 
 #[allow(clippy::large_enum_variant, reason = "an event is handled at once")]
 enum Event {
-    Answered(u8, Result<(Answer, Option<SignerRepair>), ReplicaError>),
+    /// The duration is the reply's latency, without any repair.
+    Answered(
+        u8,
+        Result<(Answer, Option<SignerRepair>, Duration), ReplicaError>,
+    ),
     /// The accuser's index, its accusations that are true, and whether the next one is false.
     Verified(u8, Vec<usize>, bool),
 }
@@ -85,8 +89,10 @@ struct Certifier<'a> {
     pending: FuturesUnordered<BoxFuture<'a, Event>>,
     /// Of the calls in flight that are not overdue, by replica index.
     start_times: BTreeMap<u8, Instant>,
-    /// Of the slowest call that has been answered.
+    /// Of the slowest call that has been answered before it was overdue.
     max_latency: Option<Duration>,
+    /// Of the slowest reply, overdue or not.
+    max_reply_latency: Option<Duration>,
     repairs: BTreeMap<u8, SignerRepair>,
     failures: Vec<(u8, ReplicaError)>,
 }
@@ -106,7 +112,7 @@ impl Quorum {
         uploads: &[UploadPrefix],
     ) -> Result<Certification, QuorumError> {
         with_batch_timeout(async {
-            let slot = self.reserve_batch(|| uploads.len()).await;
+            let slot = self.reserve_batch(Instant::now(), || uploads.len()).await;
             slot.certify_batch(round, uploads).await
         })
         .await
@@ -239,6 +245,7 @@ impl BatchSlot<'_> {
                 pending: FuturesUnordered::new(),
                 start_times: BTreeMap::new(),
                 max_latency: None,
+                max_reply_latency: None,
                 repairs: BTreeMap::new(),
                 failures: Vec::new(),
             };
@@ -346,7 +353,7 @@ impl<'a> Certifier<'a> {
                 let waits = (quorum.estimate_round_trip(), queue_time);
                 (quorum.0.balancer).record_latency(sent_at.elapsed(), waits, indexes.len());
             }
-            Ok((answer, repair))
+            Ok((answer, repair, sent_at.elapsed()))
         };
         (self.pending).push(
             call.map(move |result| Event::Answered(replica_index, result))
@@ -361,7 +368,7 @@ impl<'a> Certifier<'a> {
         let latency = self
             .max_latency
             .filter(|_| self.start_times.len() <= spare_count)?;
-        let latency = latency.max(self.quorum.0.balancer.get_verifier_latency());
+        let latency = latency.max(self.quorum.0.balancer.get_usual_latency());
         let delay =
             (HEDGE_DELAY + self.quorum.estimate_round_trip()).max(HEDGE_LATENCY_FACTOR * latency);
         let (&replica_index, &started_at) = self.start_times.iter().min_by_key(|&(_, at)| at)?;
@@ -370,7 +377,8 @@ impl<'a> Certifier<'a> {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Answered(replica_index, Ok((answer, repair))) => {
+            Event::Answered(replica_index, Ok((answer, repair, reply_latency))) => {
+                self.max_reply_latency = self.max_reply_latency.max(Some(reply_latency));
                 let latency = self
                     .start_times
                     .remove(&replica_index)
@@ -427,6 +435,9 @@ impl<'a> Certifier<'a> {
     }
 
     fn finish(mut self) -> Result<Certification, QuorumError> {
+        if let Some(latency) = self.max_reply_latency {
+            (self.quorum.0.balancer).record_batch(latency, self.quorum.estimate_round_trip());
+        }
         for index in self.tally.list_overdue() {
             self.quorum.0.balancer.record_overtaken(index);
         }

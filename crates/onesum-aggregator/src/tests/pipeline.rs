@@ -142,7 +142,13 @@ async fn a_full_batch_costs_one_request_to_each_replica_of_a_quorum() {
 
 /// Takes every batch slot of the committer's task.
 fn reserve_all_slots(committer: &TestCommitter) -> Vec<BatchSlot<'_>> {
-    let reserve_batch = || committer.node.task.quorum.reserve_batch(|| 1);
+    let reserve_batch = || {
+        committer
+            .node
+            .task
+            .quorum
+            .reserve_batch(Instant::now(), || 1)
+    };
     std::iter::from_fn(|| reserve_batch().now_or_never()).collect()
 }
 

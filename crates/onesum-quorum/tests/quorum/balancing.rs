@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use onesum_enclave::message::{Call, Request};
 use onesum_protocol::{Document, Round, UploadPrefix};
@@ -353,31 +354,72 @@ async fn the_same_batches_in_more_tasks_queue_no_more_at_the_replicas() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_task_gets_the_next_slots_beside_other_tasks_backlogs() {
-    let (_enclave, tasks) = TaskLoad::create_tasks(4, TestReplicas::to_links).await;
+/// Frees one slot of a process for each [`SERVICE_TIME`]. Task 1 has a backlog of `backlog_age`, and task 2 has
+/// one new batch. Returns how many of task 1's batches start before it.
+async fn count_earlier_batches(backlog_age: Duration) -> usize {
+    let (_enclave, tasks) = TaskLoad::create_tasks(3, TestReplicas::to_links).await;
+    let backlog_time = Instant::now();
+    sleep(backlog_age).await;
     let mut held_slots = Vec::new();
     // One task cannot take every slot, but two can.
     for (task, slot_count) in tasks.iter().zip([32, 16]) {
         for _ in 0..slot_count {
-            held_slots.push(task.0.reserve_batch(|| 1).await);
+            held_slots.push(task.0.reserve_batch(Instant::now(), || 1).await);
         }
     }
-    let granted = std::sync::Mutex::new(Vec::new());
-    let reserve_batch = async |index: usize| {
-        let slot = tasks[index].0.reserve_batch(|| 1).await;
-        granted.lock().unwrap().push(index);
-        sleep(SERVICE_TIME).await;
-        drop(slot);
+    let started_count = AtomicUsize::new(0);
+    let run_backlog = async {
+        for index in 0..1_000 {
+            let queued_at = backlog_time + Duration::from_millis(10) * index;
+            let _slot = tasks[1].0.reserve_batch(queued_at, || 1).await;
+            started_count.fetch_add(1, Ordering::Relaxed);
+            sleep(SERVICE_TIME).await;
+        }
     };
-    let task_indexes = [[1; 10], [2; 10]].concat().into_iter().chain([3]);
-    let release_slot = async {
-        sleep(SERVICE_TIME).await;
-        assert_eq!(tasks[0].0.count_waiting_batches(), 21);
-        held_slots.pop();
+    held_slots.pop();
+    tokio::select! {
+        biased;
+        () = run_backlog => {}
+        _ = tasks[2].0.reserve_batch(Instant::now(), || 1) => {}
+    }
+    started_count.load(Ordering::Relaxed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_uploads_of_another_task_go_first_for_at_most_1500_ms() {
+    let earlier_count = count_earlier_batches(Duration::from_millis(95)).await;
+    assert_eq!(earlier_count, 10);
+    let earlier_count = count_earlier_batches(Duration::from_secs(60)).await;
+    assert_eq!(earlier_count, 1_500 / SERVICE_TIME.as_millis() as usize);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_replica_that_every_batch_needs_checks_only_seeds_and_lowers_the_limit() {
+    let (load, _) = Load::start().await;
+    load.enclave.replicas[3].stop();
+    let (verifier_count, mut links) = (Arc::new(AtomicUsize::new(0)), load.enclave.to_links());
+    let counter = Arc::clone(&verifier_count);
+    let compute_delay = move |frame: &[u8]| match Call::from_bytes(frame).unwrap().request {
+        Request::SignBatch {
+            verifies_proofs, ..
+        } => {
+            counter.fetch_add(verifies_proofs.into(), Ordering::Relaxed);
+            Duration::from_millis(700)
+        }
+        _ => Duration::ZERO,
     };
-    join(join_all(task_indexes.map(reserve_batch)), release_slot).await;
-    assert_eq!(granted.lock().unwrap()[..7], [1, 2, 3, 1, 2, 1, 2]);
+    links[0] = delay_link(links[0].clone(), compute_delay);
+    let quorum = connect_links(&load.enclave, links);
+    quorum.probe_replicas().await;
+    let certify_batch = async |index| {
+        sleep(Duration::from_millis(100) * index).await;
+        load.certify_batches(&quorum, 1).await;
+    };
+    join_all((0..30).map(certify_batch)).await;
+    assert!(verifier_count.load(Ordering::Relaxed) <= 1);
+    assert!(quorum.estimate_batch_latency() > Duration::from_millis(600));
+    let reserve_batch = || quorum.reserve_batch(Instant::now(), || 1).now_or_never();
+    assert_eq!(Vec::from_iter(std::iter::from_fn(reserve_batch)).len(), 4);
 }
 
 #[tokio::test(start_paused = true)]
