@@ -204,6 +204,9 @@ impl ConnectionHandler {
             stream: stream.clone(),
             activity: Arc::clone(activity),
         });
+        if let Some(backlog) = self.handshake_queue.find_backlog() {
+            request.extensions_mut().insert(backlog);
+        }
         let is_consumed = request.body().get_consumed_flag();
         let (request, small_body) = SmallBody::share_body(request);
         let responding = TowerToHyperService::new(self.router.clone()).call(request);

@@ -28,6 +28,13 @@ const RESPONSES_PER_HANDSHAKE: usize = 4;
 /// The longest wait for a pass of the background runtime, so that a blocked one does not stop all handshakes.
 const BACKGROUND_PASS_TIMEOUT: Duration = Duration::from_millis(25);
 
+/// A peer that has waited this long for its handshake may be kept out.
+const MIN_BACKLOG_WAIT: Duration = Duration::from_secs(1);
+
+/// A request has this extension while the server has too little CPU time for all new connections.
+#[derive(Clone, Copy)]
+pub struct HandshakeBacklog;
+
 /// The connections that have sent their first bytes. `max_connections` bounds their count.
 #[derive(Default)]
 pub(crate) struct HandshakeQueue {
@@ -49,6 +56,10 @@ impl HandshakeQueue {
             () = wait_for_close(socket) => Err(io::ErrorKind::UnexpectedEof.into()),
             () = self.wait_in_queue() => Ok(()),
         }
+    }
+
+    pub(crate) fn find_backlog(&self) -> Option<HandshakeBacklog> {
+        (self.waiters.lock().measure_longest_wait() >= MIN_BACKLOG_WAIT).then_some(HandshakeBacklog)
     }
 
     /// Gives the turns. It never returns, and must be a task of the connections' runtime.
@@ -91,13 +102,17 @@ impl HandshakeQueue {
 
     /// Returns `false` if no connection waits.
     fn give_turn(&self) -> bool {
-        let waiters = &mut self.waiters.lock().by_id;
-        let is_standing =
-            (waiters.values().next()).is_some_and(|(since, _)| since.elapsed() > MAX_ORDERED_WAIT);
-        match is_standing {
-            true => waiters.pop_last().is_some(),
-            false => waiters.pop_first().is_some(),
+        let mut waiters = self.waiters.lock();
+        match waiters.measure_longest_wait() > MAX_ORDERED_WAIT {
+            true => waiters.by_id.pop_last().is_some(),
+            false => waiters.by_id.pop_first().is_some(),
         }
+    }
+}
+
+impl Waiters {
+    fn measure_longest_wait(&self) -> Duration {
+        (self.by_id.values().next()).map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
 }
 

@@ -12,7 +12,7 @@ use onesum_protocol::api::{
     RECEIPT_KEYS_HEADER, decode_base64, format_key_prefix,
 };
 use onesum_protocol::{DeviceId, Document, Entry, EntryError, ModelDigest, PublicKey};
-use onesum_transport::BodyReader;
+use onesum_transport::{BodyReader, HandshakeBacklog};
 
 use super::epochs::check_last_receipt;
 use super::reply::{DevicePath, NO_STORE, reject_request};
@@ -50,9 +50,14 @@ async fn put_update(
     State(submissions): State<Arc<Submissions>>,
     DevicePath(round, device_id): DevicePath,
     Extension(receipt_checker): Extension<Arc<ReceiptChecker>>,
+    backlog: Option<Extension<HandshakeBacklog>>,
     headers: HeaderMap,
     body: BodyReader<'static>,
 ) -> RequestResult<Vec<u8>> {
+    if backlog.is_some() {
+        // A connection's task is unknown before its handshake, so each task with uploads may have lost some.
+        submissions.losses.record_loss();
+    }
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
     check_receipt_key(&headers, submissions.receipts.receipt_key.public_key())?;
