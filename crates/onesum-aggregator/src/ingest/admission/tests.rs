@@ -664,6 +664,21 @@ async fn forty_tasks_keep_the_queue_as_short_as_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_tasks_keep_a_longer_queue_for_their_batches() {
+    for (task_count, expected_size) in [(1, 15), (8, 24)] {
+        let node = NodeAdmission::new();
+        let tasks = Vec::from_iter((0..task_count).map(|_| node.add_task(SMALL_UPLOAD_SIZE)));
+        let add_upload = |task: &Arc<Admission>| task.track_verdict(STEP);
+        let uploads = Vec::from_iter(tasks.iter().cycle().take(40).map(add_upload));
+        for upload in uploads {
+            advance(Duration::from_millis(50)).await;
+            drop(upload);
+        }
+        assert_eq!(tasks[0].compute_window_size(), expected_size);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn all_intake_returns_after_an_outage_with_one_task_or_forty() {
     for (task_count, remaining_rate) in [(1, 0.0), (1, 20.0), (40, 0.0), (40, 20.0)] {
         let mut node = Node::new(0.95).with_tasks(task_count);

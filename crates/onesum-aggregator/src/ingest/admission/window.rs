@@ -15,6 +15,9 @@ use super::target::Target;
 /// The minimum while uploads queue at the replicas. A batch of one upload would waste half of their time.
 const MIN_QUEUED_WINDOW_SIZE: usize = 2;
 
+/// With this many busy tasks, the queue is what fills each task's batch. A shorter one would lower the capacity.
+const MIN_MANY_TASK_COUNT: usize = 4;
+
 /// Tasks below their share may fill the window to this multiple, while another task's excess drains.
 const MAX_OVERFLOW_FACTOR: usize = 2;
 
@@ -205,7 +208,7 @@ impl Window {
             capacity = capacity.min(self.measure_capacity_since(late_upload));
         }
         capacity = match queue_time > latency / 4 {
-            true => limit_queued_capacity(capacity),
+            true => self.limit_queued_capacity(capacity),
             false => capacity.max(MIN_WINDOW_SIZE),
         };
         if is_late || capacity > self.capacity {
@@ -236,7 +239,8 @@ impl Window {
             return;
         }
         let validation_count = self.validation_count - upload.earlier_validation_count;
-        let capacity = limit_queued_capacity(self.scale_to_target(validation_count, busy_time));
+        let capacity =
+            self.limit_queued_capacity(self.scale_to_target(validation_count, busy_time));
         // Other tasks' uploads stay in the queue, and their verdicts show whether it is too long.
         if own_count > capacity {
             self.capacity = self.capacity.min(capacity);
@@ -258,6 +262,16 @@ impl Window {
         .min(max_delay.min(MAX_RETRY_DELAY));
         share.last_retry_at = now + delay;
         delay
+    }
+
+    /// Returns the part of `capacity` that counts while the replicas are saturated, since a burst at
+    /// another node can halve this node's share of them.
+    fn limit_queued_capacity(&self, capacity: usize) -> usize {
+        let limit = match self.backlog.busy_task_count {
+            MIN_MANY_TASK_COUNT.. => capacity - capacity / 5,
+            _ => capacity / 2,
+        };
+        limit.max(MIN_QUEUED_WINDOW_SIZE)
     }
 
     /// Returns the verdicts per target time since `upload` became complete.
@@ -285,10 +299,4 @@ impl Window {
         self.expired_verdict_at = expired_at.or(self.expired_verdict_at);
         self.verdict_times.len()
     }
-}
-
-/// Returns the part of `capacity` that counts while the replicas are saturated, since a burst at
-/// another node can halve this node's share of them.
-fn limit_queued_capacity(capacity: usize) -> usize {
-    (capacity / 2).max(MIN_QUEUED_WINDOW_SIZE)
 }
