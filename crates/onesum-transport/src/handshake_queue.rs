@@ -143,6 +143,7 @@ mod tests {
         for (wait, expected_order) in [
             (MAX_ORDERED_WAIT, [0, 1, 2]),
             (2 * MAX_ORDERED_WAIT, [2, 1, 0]),
+            (MIN_BACKLOG_WAIT, [2, 1, 0]),
         ] {
             let (queue, order) = (HandshakeQueue::default(), RefCell::new(Vec::new()));
             let wait_for_turn = async |index| {
@@ -152,6 +153,7 @@ mod tests {
             let mut waiting = join_all((0..3).map(wait_for_turn));
             assert!(poll!(&mut waiting).is_pending());
             advance(wait).await;
+            assert_eq!(queue.find_backlog().is_some(), wait == MIN_BACKLOG_WAIT);
             let responses = LowPriorityQueue::new();
             let mut dispatching = Box::pin(queue.dispatch_turns(&responses, None));
             for pass_count in 1..=3 {

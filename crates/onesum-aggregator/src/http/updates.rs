@@ -63,7 +63,14 @@ async fn put_update(
     check_receipt_key(&headers, submissions.receipts.receipt_key.public_key())?;
     let extent = parse_extent(&headers)?;
     check_last_receipt(&receipt_checker, &headers).await?;
-    let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, extent, body);
+    let receipt = submissions.submit_update(
+        round,
+        &entry,
+        parse_model(&headers)?,
+        extent,
+        backlog.is_some(),
+        body,
+    );
     Ok(receipt.await?.to_bytes())
 }
 

@@ -155,13 +155,15 @@ impl Submissions {
     }
 
     /// Takes the rest of the upload of `entry`, and returns its receipt. Everything that can be
-    /// refused without the body is refused before `body` is read.
+    /// refused without the body is refused before `body` is read. `has_handshake_backlog` says that the server
+    /// is keeping new connections out for lack of CPU time.
     pub async fn submit_update(
         &self,
         round: RoundNumber,
         entry: &Entry,
         model: ModelDigest,
         extent: RequestExtent,
+        has_handshake_backlog: bool,
         body: BodyReader<'_>,
     ) -> RequestResult<Receipt> {
         self.readiness.check_started()?;
@@ -200,8 +202,12 @@ impl Submissions {
             return Ok(receipt);
         }
         self.check_model(round, model)?;
+        // A small upload takes its CPU time at once, and so delays the next handshake. That limits the load as
+        // a refusal for congestion would, without wasting a handshake.
+        let is_paced = has_handshake_backlog
+            && (self.view.head()).is_some_and(|head| head.upload_size < MIN_LONG_BODY_BYTES);
         // A read of the ledger would be most of the cost of a refusal.
-        self.check_admission(round, entry.device_id(), |upload_count| {
+        self.check_admission(round, entry.device_id(), is_paced, |upload_count| {
             self.admission.check_room(upload_count)
         })?;
         let since = requested_at - self.choose_max_view_age(extent);
@@ -212,7 +218,7 @@ impl Submissions {
         extent.check_size(announced.round.upload_size())?;
         // These precede the entry's signatures, which cost more.
         (self.check_member_memory(round)).map_err(|error| self.prefer_outage(error))?;
-        let arrival = self.check_admission(round, entry.device_id(), |upload_count| {
+        let arrival = self.check_admission(round, entry.device_id(), is_paced, |upload_count| {
             self.admission.try_admit(entry.device_id(), upload_count)
         })?;
         let round_with_model = announced.round.clone().with_model(model);
@@ -377,13 +383,14 @@ impl Submissions {
         &self,
         round: RoundNumber,
         device_id: DeviceId,
+        is_paced: bool,
         admit: impl FnOnce(usize) -> Result<T, Overload>,
     ) -> RequestResult<T> {
         if self.staging.has_open_upload(round, device_id) {
             return Ok(T::default());
         }
         // Congestion is the fault of the tasks that upload most, so only they are refused for it.
-        let upload_count = match self.staging.get_quota().has_mean_share() {
+        let upload_count = match !is_paced && self.staging.get_quota().has_mean_share() {
             true => self.load_meter.measure_load().upload_count,
             false => 0,
         };

@@ -1,13 +1,19 @@
 //! Uploads at a node whose verdicts are late.
 
-use onesum_protocol::api::ErrorCode;
-use onesum_storage::testing::Fault;
+use axum::body::Body;
+use axum::http::Request;
+use onesum_protocol::api::{ErrorCode, build_update_path};
+use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_storage::testing::{Fault, FaultInjector};
 use onesum_testing::wait_until_async;
+use onesum_transport::HandshakeBacklog;
+use tower::ServiceExt;
 
 use super::harness::{Cluster, TestNode, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
 use super::tasks::{create_later_task, wait_for_task};
 use crate::ingest::MIN_WINDOW_SIZE;
+use crate::task_runtime::TaskRuntime;
 
 async fn fetch_upload_limit(node: &TestNode) -> usize {
     let metrics = node.get("/metrics").await.unwrap();
@@ -105,4 +111,22 @@ async fn further_tasks_do_not_raise_the_uploads_that_a_node_admits() {
         }
     }
     assert!(guards.len() <= 2 * single_size, "{}", guards.len());
+}
+
+#[tokio::test]
+async fn an_upload_beside_waiting_handshakes_counts_as_a_loss_for_the_round_clock() {
+    let cluster = Cluster::new(2);
+    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let node = TaskRuntime::create_first(cluster.settings.clone(), dependencies).unwrap();
+    let router = node.build_router(node.build_reporter());
+    let path = cluster.settings.trust.build_base_path().unwrap()
+        + &build_update_path(RoundNumber::FIRST, DeviceId([0; 16]));
+    for backlog in [None, Some(HandshakeBacklog)] {
+        let mut request = Request::put(&path).body(Body::empty()).unwrap();
+        if let Some(backlog) = backlog {
+            request.extensions_mut().insert(backlog);
+        }
+        router.clone().oneshot(request).await.unwrap();
+        assert_eq!(node.losses.take_loss(), backlog.is_some());
+    }
 }
