@@ -71,7 +71,8 @@ impl ConnectionHandler {
     pub(crate) async fn serve_tcp_stream(&self, socket: TcpStream, evictor: Evictor) {
         let activity = Activity::new(evictor, ExpectedBytes::default());
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        if self.acceptor.is_some() {
+        // A peer with a certificate is another node, whose calls serve uploads that it has already admitted.
+        if (self.acceptor.as_ref()).is_some_and(|acceptor| acceptor.client_verifier.is_none()) {
             let waiting = async {
                 socket.peek(&mut [0]).await?;
                 activity.record_first_read();

@@ -64,7 +64,7 @@ impl HandshakeQueue {
 
     /// Gives the turns. It never returns, and must be a task of the connections' runtime.
     ///
-    /// Each pass also waits for one of the `background` runtime. The kernel would give its threads only as
+    /// Each pass also waits for one of the `background` runtime, if all of its workers are busy. The kernel would give its threads only as
     /// much of a saturated core as those that refuse connections.
     pub(crate) async fn dispatch_turns(
         &self,
@@ -79,7 +79,7 @@ impl HandshakeQueue {
                 continue;
             }
             yield_now().await;
-            if let Some(runtime) = &background {
+            if let Some(runtime) = background.as_ref().filter(|one| !has_idle_worker(one)) {
                 // A task from another thread overtakes the run queue, unless it yields.
                 let pass = AbortOnDropHandle::new(runtime.spawn(yield_now()));
                 let _elapsed = timeout(BACKGROUND_PASS_TIMEOUT, pass).await;
@@ -114,6 +114,12 @@ impl Waiters {
     fn measure_longest_wait(&self) -> Duration {
         (self.by_id.values().next()).map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
+}
+
+/// Waking an idle worker can take milliseconds on a virtual machine, which must not limit the handshakes.
+fn has_idle_worker(runtime: &Handle) -> bool {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).any(|index| metrics.worker_park_unpark_count(index) % 2 == 1)
 }
 
 /// Resolves when the peer has closed `socket`, even behind unread bytes.
@@ -187,6 +193,19 @@ mod tests {
             let _elapsed = timeout(BACKGROUND_PASS_TIMEOUT * 5 / 2, &mut serving).await;
             assert_eq!(queue.waiters.lock().by_id.len(), 7);
         });
+    }
+
+    #[test]
+    fn only_a_parked_worker_is_idle() {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .build()
+            .unwrap();
+        while !has_idle_worker(runtime.handle()) {
+            std::thread::yield_now();
+        }
+        let check = runtime.spawn(async { has_idle_worker(&Handle::current()) });
+        assert!(!runtime.block_on(check).unwrap());
     }
 
     #[cfg(target_os = "linux")]

@@ -2,9 +2,10 @@
 
 use axum::body::Body;
 use axum::http::Request;
+use axum::http::header::CONTENT_LENGTH;
 use onesum_protocol::api::{ErrorCode, build_update_path};
 use onesum_protocol::{DeviceId, RoundNumber};
-use onesum_storage::testing::{Fault, FaultInjector};
+use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
 use onesum_testing::wait_until_async;
 use onesum_transport::HandshakeBacklog;
 use tower::ServiceExt;
@@ -129,4 +130,38 @@ async fn an_upload_beside_waiting_handshakes_counts_as_a_loss_for_the_round_cloc
         router.clone().oneshot(request).await.unwrap();
         assert_eq!(node.losses.take_loss(), backlog.is_some());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn congestion_refuses_no_small_upload_while_handshakes_wait() {
+    let cluster = Cluster::new(100);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let phones = cluster.prepare_phones(&round, MIN_WINDOW_SIZE + 1);
+    let (phone, uploading) = phones.split_first().unwrap();
+    let _blocked = node
+        .faults
+        .inject_always(Fault::BlockBefore, |call: &Call| {
+            call.matches(CallKind::Get, "probe") || call.matches(CallKind::ListBlobs, "probe")
+        });
+    let mut streams = Vec::new();
+    for phone in uploading {
+        streams.push(send_prefix(&node, phone, 40).await);
+        wait_for_prefix(&node, phone, 40).await;
+    }
+    let last_offset = phone.body.len() - 1;
+    wait_until_async("the node is congested", async || {
+        let reply = send(node.build_resumed_upload(phone, last_offset)).await;
+        get_code(reply) == Some(ErrorCode::Overloaded)
+    })
+    .await;
+
+    let request = node.build_upload(phone).build().unwrap();
+    let mut request = Request::try_from(request).unwrap().map(Body::new);
+    request
+        .headers_mut()
+        .insert(CONTENT_LENGTH, phone.body.len().into());
+    request.extensions_mut().insert(HandshakeBacklog);
+    let response = node.tasks.build_router().oneshot(request).await.unwrap();
+    assert!(response.status().is_success(), "{response:?}");
 }
