@@ -21,6 +21,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each further task adds this to the shortest time between two status requests to one replica.
 const STATUS_INTERVAL_PER_TASK: Duration = Duration::from_millis(1);
 
+/// Multiplies that time for a replica that failed its last probe. Each request to one that is gone holds a
+/// connection until its timeout.
+const DOWN_INTERVAL_FACTOR: u32 = 5;
+
 /// Each further task adds this to the age of the statuses that a periodic probe accepts.
 const STATUS_AGE_PER_TASK: Duration = Duration::from_millis(20);
 
@@ -175,18 +179,21 @@ impl Quorum {
         replica_index: u8,
         since: Instant,
     ) -> Result<Arc<StatusReply>, ReplicaError> {
-        let fetch_status = async {
-            let reply = self.fetch_own_status(replica_index).await;
-            let observed = self.lock_observations(replica_index);
+        let quorum = self.clone();
+        let fetch_status = async move {
+            let reply = quorum.fetch_own_status(replica_index).await;
+            let observed = quorum.lock_observations(replica_index);
             SharedStatus {
-                task_id: self.0.task_id,
+                task_id: quorum.0.task_id,
                 reply,
                 round_trip: observed.round_trip,
                 peak_memory_bytes: observed.peak_memory_bytes,
             }
         };
         let connection = &self.0.connections[usize::from(replica_index)];
-        let min_interval = STATUS_INTERVAL_PER_TASK * self.count_other_tasks();
+        let is_down = self.lock_observations(replica_index).is_working == Some(false);
+        let factor = if is_down { DOWN_INTERVAL_FACTOR } else { 1 };
+        let min_interval = STATUS_INTERVAL_PER_TASK * self.count_other_tasks() * factor;
         let (_, shared) = (connection
             .shared
             .status

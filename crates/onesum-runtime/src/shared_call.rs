@@ -4,16 +4,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
 /// The latest of a series of equivalent calls.
 pub struct SharedCall<T>(Mutex<Option<Arc<Call<T>>>>);
 
 struct Call<T> {
-    scheduled_at: Instant,
     started_at: OnceLock<Instant>,
-    result: OnceCell<T>,
+    result: SetOnce<T>,
 }
 
 impl<T> Default for SharedCall<T> {
@@ -22,48 +21,55 @@ impl<T> Default for SharedCall<T> {
     }
 }
 
-impl<T: Clone> SharedCall<T> {
+impl<T: Clone + Send + Sync + 'static> SharedCall<T> {
     /// Returns the start and the result of a call that began after `since`, or after this function did.
     ///
     /// A new call starts at least `min_interval` after the previous one, and never waits for its end. Any
-    /// caller's `call` may be the one that runs. If that caller is dropped, another's runs instead.
+    /// caller's `call` may be the one that runs. It runs once and to its end, whichever callers are dropped,
+    /// so it must have a timeout.
     pub async fn call_since(
         &self,
         since: Instant,
         min_interval: Duration,
-        call: impl Future<Output = T>,
+        call: impl Future<Output = T> + Send + 'static,
     ) -> (Instant, T) {
-        let shared = self.select_call(since, min_interval);
-        let result = shared.result.get_or_init(|| async {
-            if shared.scheduled_at > Instant::now() {
-                sleep_until(shared.scheduled_at).await;
-            }
-            shared.started_at.get_or_init(Instant::now);
-            call.await
-        });
-        let result = result.await.clone();
+        let shared = self.select_call(since, min_interval, call);
+        let result = shared.result.wait().await.clone();
         (*shared.started_at.wait(), result)
     }
 
-    fn select_call(&self, since: Instant, min_interval: Duration) -> Arc<Call<T>> {
+    fn select_call(
+        &self,
+        since: Instant,
+        min_interval: Duration,
+        call: impl Future<Output = T> + Send + 'static,
+    ) -> Arc<Call<T>> {
         let mut latest = self.0.lock();
-        let scheduled_at = match latest.as_ref().map(|call| (call, call.started_at.get())) {
+        let scheduled_at = match latest.as_ref().map(|held| (held, held.started_at.get())) {
             Some((_, Some(&started_at))) if started_at <= since => started_at + min_interval,
-            Some((call, _)) => return Arc::clone(call),
+            Some((held, _)) => return Arc::clone(held),
             None => Instant::now(),
         };
-        Arc::clone(latest.insert(Arc::new(Call {
-            scheduled_at,
+        let shared = Arc::new(Call {
             started_at: OnceLock::new(),
-            result: OnceCell::new(),
-        })))
+            result: SetOnce::new(),
+        });
+        *latest = Some(Arc::clone(&shared));
+        drop(latest);
+        let running = Arc::clone(&shared);
+        tokio::spawn(async move {
+            if scheduled_at > Instant::now() {
+                sleep_until(scheduled_at).await;
+            }
+            running.started_at.get_or_init(Instant::now);
+            let _only_writer = running.result.set(call.await);
+        });
+        shared
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
     use tokio::time::{sleep, timeout};
 
     use super::*;
@@ -73,7 +79,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_result_serves_only_callers_that_accept_its_start() {
         let (shared, before) = (SharedCall::default(), Instant::now());
-        let call = async |since, value| shared.call_since(since, INTERVAL, async { value }).await;
+        let call = async |since, value| {
+            shared
+                .call_since(since, INTERVAL, async move { value })
+                .await
+        };
         sleep(INTERVAL).await;
         let started_at = Instant::now();
         assert_eq!(call(before, 1).await, (started_at, 1));
@@ -83,13 +93,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_waiting_caller_repeats_the_call_of_a_dropped_one() {
+    async fn the_call_of_a_dropped_caller_is_not_repeated() {
         let (shared, before) = (SharedCall::default(), Instant::now());
         sleep(INTERVAL).await;
+        let slow_call = async {
+            sleep(2 * INTERVAL).await;
+            1
+        };
         let (dropped, (_, value)) = tokio::join!(
             biased;
-            timeout(INTERVAL, shared.call_since(before, INTERVAL, pending())),
-            shared.call_since(before, INTERVAL, async { 1 })
+            timeout(INTERVAL, shared.call_since(before, INTERVAL, slow_call)),
+            shared.call_since(before, INTERVAL, async { 2 })
         );
         assert!(dropped.is_err() && value == 1);
     }

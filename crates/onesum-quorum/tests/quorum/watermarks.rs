@@ -90,6 +90,29 @@ async fn the_swaps_of_several_tasks_share_a_call_and_get_their_own_replies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_tasks_of_a_process_send_a_silent_replica_one_status_request() {
+    let (enclave, creator, _) = start_round().await;
+    let counter = RequestCounter::new(|request| matches!(request, Request::GetStatus { .. }));
+    let (first_quorum, mut quorums) = (counter.connect(&enclave), Vec::new());
+    for name in ["a", "b", "c", "d"] {
+        let fixture = create_task(&creator, &enclave.fixture, name, |_| {}).await;
+        quorums.push(first_quorum.add_task(fixture.trust));
+    }
+    assert_all_vote(&first_quorum).await;
+    enclave.replicas[3].set_paused(true);
+    counter.take_count();
+    // Each task stops waiting for that replica at another time.
+    join_all(quorums.iter().zip(1..).map(|(quorum, seconds)| {
+        let timeout = std::time::Duration::from_secs(seconds);
+        tokio::time::timeout(timeout, quorum.fetch_replica_states(4))
+    }))
+    .await;
+    enclave.replicas[3].set_paused(false);
+    wait_until_idle().await;
+    assert_eq!(counter.take_count(), 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
     let (enclave, quorum, round) = start_round().await;
     let others = connect_without(&enclave, &enclave.replicas, 0);

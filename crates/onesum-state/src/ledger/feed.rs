@@ -132,7 +132,8 @@ impl TaskFeed {
         since: Instant,
     ) -> Result<(Instant, Position), LedgerError> {
         let other_count = self.count_other_tasks();
-        let read = async { Ok(self.feed.ledger.read_snapshot(&[]).await?.position) };
+        let ledger = Arc::clone(&self.feed.ledger);
+        let read = async move { Ok(ledger.read_snapshot(&[]).await?.position) };
         let min_interval = READ_INTERVAL_PER_TASK * other_count as u32;
         let (read_at, position) = (self
             .feed
