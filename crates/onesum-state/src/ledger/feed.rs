@@ -26,8 +26,10 @@ use super::task_ledger::{build_stored_key, find_task_key};
 const MAX_BACKLOG_COUNT: usize = 4_096;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 
-/// Each further task adds this to the shortest time between two reads of the position.
-const READ_INTERVAL_PER_TASK: Duration = Duration::from_micros(200);
+/// Each further task adds this to the shortest time between two reads of the position. Each small upload
+/// waits for such a read, so many tasks together would otherwise read far more often than one busy task may.
+const READ_INTERVAL_PER_TASK: Duration = Duration::from_micros(1_500);
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(40);
 
 /// A compaction keeps the history since the previous one, which a watch needs to reconnect.
 const MIN_COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
@@ -134,7 +136,7 @@ impl TaskFeed {
         let other_count = self.count_other_tasks();
         let ledger = Arc::clone(&self.feed.ledger);
         let read = async move { Ok(ledger.read_snapshot(&[]).await?.position) };
-        let min_interval = READ_INTERVAL_PER_TASK * other_count as u32;
+        let min_interval = (READ_INTERVAL_PER_TASK * other_count as u32).min(MAX_READ_INTERVAL);
         let (read_at, position) = (self
             .feed
             .position_read
@@ -365,6 +367,21 @@ mod tests {
         for expected in [&[][..], &["head/outcome"], &["head/map"]] {
             assert_eq!(receive_keys(&mut second_commits).await, expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fifty_tasks_read_the_position_25_times_a_second() {
+        let feed = LedgerFeed::new(Arc::new(MemoryLedger::new()));
+        let reads = (0..50).map(|index| {
+            let task = feed.add_task(format!("tasks/{index}/"));
+            async move {
+                tokio::time::sleep(Duration::from_millis(20 * index)).await;
+                (task.read_position(Instant::now()).await.unwrap().0, task)
+            }
+        });
+        let mut results = futures::future::join_all(reads).await;
+        results.dedup_by_key(|(read_at, _)| *read_at);
+        assert!(results.len() <= 26, "{} reads", results.len());
     }
 
     #[tokio::test]
