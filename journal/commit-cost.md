@@ -56,3 +56,42 @@ A blob under 256 KiB is now read whole and written by one call on a thread. Befo
 
 A store was tried last for 5 s after a slow call. A store that answers no packet fails its health check only every 12 s, so it returned to the first rank every 5 s, and each commit that then chose it waited for the hedge delay.
 It now stays last until it has answered some call. The order is only a preference, so it changes no guarantee.
+
+Each task's check of the replicas ends once enough of them have answered. The request to a slower replica was shared, but it ran inside its first caller, so each caller that stopped waiting made the next one send it again.
+A shared call now runs once, on a task of its own. A replica that has failed a probe is asked a fifth as often, which with 50 tasks is four times a second. Watermarks are not delayed by that, and a deployment with one task has no such interval.
+
+## Reads of the position
+
+Each small upload waits for a read of the ledger's position. One task makes at most 20 a second on a node, but 50 tasks could make 100. They now make at most 25. Each read still starts after the request that it serves,
+so this costs only time: about 15 ms more before the body of a small upload, and before each answer that must be current.
+
+## Measurements
+
+Four aggregators, six replicas, three stores and three etcd members ran with TLS on seven or eight hardware threads of a host with a load average of 80 to 300. Fifty tasks of 1,000 to 20,000 values took about 140 uploads
+a second at all nodes, so a commit had 1.2 uploads. The builds alternated three times, for 10 s each. Equal runs differ by 10 to 20%, so the counts say more than the times. These rounds were too small to publish a sum.
+
+| Build | Transactions a commit | Launchers, ms an upload | Stores | etcd | Aggregators | Verdict p50, s | p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0f3c66ad | 2.1-2.2 | 2.7-3.6 | 3.3-3.9 | 3.0-3.8 | 11.3-12.5 | 0.50-1.36 | 0.81-2.75 |
+| With the [cached verifications](idle-tasks.md) | 2.1 | 2.8-3.3 | 3.3-4.2 | 3.2-3.9 | 10.4-12.1 | 0.57-0.95 | 0.95-1.86 |
+| Also the common passes, the stores' changes and fewer wakeups | 1.2-1.3 | 1.6-1.7 | 3.1-3.6 | 3.1-3.7 | 10.1-11.2 | 0.48-0.58 | 0.74-0.96 |
+
+The launchers' gain is that of the passes, since nothing else touched them. **The stores' gain is within the noise** on this disk, whose syncs are nearly free; in their profile, creating the file fell from 19% to 6%.
+**etcd's time did not follow its transactions**, which was my wrong guess: it also served 180 to 200 reads a second. With the limit on those it served 110 to 140, and took 2.4 to 3.1 ms an upload in five intervals of two runs.
+That build had other changes too, among them one congestion probe for all tasks.
+
+For a zone's loss, one store, one etcd member and two replicas were paused, and 22 s were measured from 6 s later:
+
+| Build (runs) | Commits that waited 240 ms or more for the stores | Sockets of all aggregators to the store | To each replica |
+|---|--:|--:|--:|
+| 0f3c66ad (1) | 340 of 2,487 | 135 | 345 |
+| With the store's rank and the passes (1) | 6 of 2,503 | 61 | 298 |
+| Also with shared calls that run once (2) | 20 and 62 of about 2,700, beside builds on the same disk | 56-57 | 121-129 |
+
+`GOMAXPROCS=1` for etcd changed its time by less than the noise, in one run.
+
+## What stands in the way
+
+- A commit is still ten requests to the stores, of about 0.3 ms each there and half that at the aggregator. One blob for the checkpoint and the batches, without a directory of its own, would halve them, and is a new stored format.
+- An append is still one transaction, with an event at every node. A node appends 10 to 30 times a second, so grouping them would add delay and rarely find two.
+- A single task gains only the stores' changes. Nothing here was measured with 2,000,000 values, where a store's time is the decryption and the hash of each byte.
