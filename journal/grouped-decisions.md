@@ -43,6 +43,19 @@ Ten aggregators with five tasks each, against in-memory replicas in virtual time
 | Also, the closes are 0.1 s apart | 13.0; 7.1 | 61 |
 | Also, the closes are 0.4 s apart instead | 15.9; 8.9 | 95 |
 
+On separate machines, 2e18aa78 ran `scenarios/fleet.toml` with a zone destroyed and the next rounds' uploads arriving. The 50 rounds closed within 1.3 s, and all had their results within 5 s, with nine further ballots.
+That is one run. In an earlier one, intake was overloaded and connections to the stores timed out, and the slowest result took 20 s.
+
+| Stage | Median, s | Slowest, s |
+|---|--:|--:|
+| `seal` | 0.08 | 0.34 |
+| `add` | 0.82 | 1.53 |
+| `store members`, beside the next three | 0.48 | 2.92 |
+| `release` | 0.71 | 2.81 |
+| `unmask` | 0.01 | 0.06 |
+| `store sum` | 0.12 | 0.33 |
+| `decide` | 1.06 | 1.71 |
+
 ## What stands in the way
 
 **A far aggregator wins a ballot only in a pause of the log** of about three of its round trips. The slowest rounds of the last three rows are its own.
