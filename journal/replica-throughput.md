@@ -42,6 +42,8 @@ With this table, 31 MB and one waiting request, it peaked at 48.2 MB on six work
 
 ## Decisions
 
+[Shared slots](batch-slots.md) later replaced both rules for the size limit.
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Workers | One for each core, from three to eight | Always eight: on a small host the extra threads only delay the main thread, and with the default `RLIMIT_MEMLOCK` their stacks do not fit |
