@@ -33,6 +33,7 @@ Read these first. They explain most of the design.
 - [aggregator-profile](aggregator-profile.md): What an update costs an aggregator in upload format 3
 - [awaited-models](awaited-models.md): A round waits for its model
 - [backlog-limit](backlog-limit.md): A limit on the backlog, and a probe that sees the HTTP threads
+- [batch-slots](batch-slots.md): One batch limit for a process, and batches that grow at saturation
 - [binding-defaults](binding-defaults.md): Unsafe defaults in the bindings
 - [bounded-weight](bounded-weight.md): Bounding a device's weight
 - [budget-refunds](budget-refunds.md): When a device refunds its privacy budget
@@ -47,6 +48,7 @@ Read these first. They explain most of the design.
 - [client-resends](client-resends.md): What a client sends again
 - [cluster-map](cluster-map.md): The cluster map
 - [coarse-floats](coarse-floats.md): Floats in coarse steps
+- [commit-cost](commit-cost.md): The fixed cost of a commit
 - [commit-latency](commit-latency.md): The time from last byte to receipt
 - [commit-pipeline](commit-pipeline.md): The commit as a pipeline with one record
 - [commitment](commitment.md): The commitment: a Ring-SIS hash, then Pedersen
@@ -91,9 +93,13 @@ Read these first. They explain most of the design.
 - [format3-review](format3-review.md): A second reading of format 3
 - [full-size-cost](full-size-cost.md): The whole service at full size
 - [full-size-format-3](full-size-format-3.md): The first full-size rounds of upload format 3
+- [generator-cost](generator-cost.md): The cost of masking an update
 - [generator-windows](generator-windows.md): A generator that regenerates bodies, and says when it is the limit
 - [group-commit](group-commit.md): Group commit and the round's log
+- [grouped-decisions](grouped-decisions.md): Many rounds in one decision
+- [idle-tasks](idle-tasks.md): What an idle task costs
 - [independent-verifier](independent-verifier.md): An independent verifier
+- [ingest-kernels](ingest-kernels.md): The aggregator's CPU time for a full-size upload
 - [ingest-roofline](ingest-roofline.md): The roofline of an update
 - [ingest](ingest.md): CPU per upload
 - [input-validation](input-validation.md): Refusing a faulty upload before its receipt
@@ -121,6 +127,7 @@ Read these first. They explain most of the design.
 - [nginx-readiness](nginx-readiness.md): Readiness checks in nginx
 - [ntt](ntt.md): One NTT for every instruction set
 - [operator-scripts](operator-scripts.md): Operators' actions in the deterministic simulation
+- [overload-collapse](overload-collapse.md): Ending the collapse under overload
 - [overload](overload.md): Uploads under other traffic, within one memory budget
 - [parallel-finalization](parallel-finalization.md): Unmasking and verifying on all cores
 - [permit-delivery](permit-delivery.md): One visit to each host
@@ -149,6 +156,7 @@ Read these first. They explain most of the design.
 - [restore-and-activate](restore-and-activate.md): Restore loads data, and activate switches ledgers
 - [restored-devices](restored-devices.md): Restored device files
 - [restored-ledger](restored-ledger.md): Detecting a restored ledger
+- [retry-load](retry-load.md): What retries and hedges cost the service
 - [retry-policy](retry-policy.md): One retry policy for every client
 - [revocation-versions](revocation-versions.md): A version for each revocation
 - [round-clock](round-clock.md): The round clock
@@ -192,12 +200,15 @@ Read these first. They explain most of the design.
 - [two-folds](two-folds.md): Two folds instead of four
 - [unbiased-clipping](unbiased-clipping.md): Clipping without bias
 - [unsigned-replies](unsigned-replies.md): When a client believes an unsigned reply
+- [upload-groups](upload-groups.md): Sending a small task's uploads to few aggregators
 - [validated-uploads](validated-uploads.md): The arithmetic of validated uploads
 - [validation-cost](validation-cost.md): What validation costs
 - [validation-in-the-service](validation-in-the-service.md): Validation in the aggregator
 - [validation-kernels](validation-kernels.md): The arithmetic of a validation reply
 - [validation-queries](validation-queries.md): Validation queries at the replicas
 - [volume-labels](volume-labels.md): Volume labels
+- [weighted-link-check](weighted-link-check.md): One small key for each link check
+- [weighted-seed-sums](weighted-seed-sums.md): One sum of seeds for each round, and not one for each seed
 - [wire-format](wire-format.md): Wire format
 - [wrong-digest](wrong-digest.md): A valid upload that got `wrong_digest`
 - [wrong-hashes](wrong-hashes.md): Isolating wrong hashes

@@ -211,11 +211,13 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [idle-node-ignores-unwritable-ledger](idle-node-ignores-unwritable-ledger.md): An idle node stayed ready while the ledger took no write
 - [idle-task-blocks-confirmation](idle-task-blocks-confirmation.md): An unconfirmed idle task stopped the results of a busy one
 - [idle-task-pages](idle-task-pages.md): An idle task paged the operator
+- [ignored-member-change-stalls-replacement](ignored-member-change-stalls-replacement.md): `replace-host` waited for a change that etcd had ignored
 - [init-copy-publishes-twice](init-copy-publishes-twice.md): A copy of the output of `init` reused round numbers
 - [init-from-drops-edited-settings](init-from-drops-edited-settings.md): `init --from` took the round settings of the first `init`
 - [init-from-drops-models](init-from-drops-models.md): `has_models` was lost, or changed only in part
 - [init-from-drops-server-credentials](init-from-drops-server-credentials.md): `init --from` kept no credential of an enrolment server
 - [init-from-ignores-reshape](init-from-ignores-reshape.md): `init --from` reverted a reshaped task to its first options
+- [intake-collapses-without-fault](intake-collapses-without-fault.md): Intake collapsed without any fault
 - [interrupted-follower-skips-round](interrupted-follower-skips-round.md): A signal made a Python follower skip a round
 - [interrupted-tls-rotation-cannot-be-repeated](interrupted-tls-rotation-cannot-be-repeated.md): An interrupted TLS rotation on one host could not be repeated
 - [invalid-url-key-gives-400](invalid-url-key-gives-400.md): A wrong URL key with `%ff` in the path got 400 instead of 404
@@ -271,6 +273,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [lying-replica-aborts-round](lying-replica-aborts-round.md): One replica or launcher could abort a round with one device
 - [many-revocations-block-start](many-revocations-block-start.md): With two million revocations on etcd, no aggregator could start
 - [many-rotations-hide-restore](many-rotations-hide-restore.md): Many rotations in one round hid a restore of the ledger
+- [many-tasks-defeat-admission](many-tasks-defeat-admission.md): Many tasks defeated admission control
+- [many-tasks-results-late](many-tasks-results-late.md): Results came minutes late when many rounds closed together
 - [mean-overwrites-device-file](mean-overwrites-device-file.md): `--mean` could overwrite a device's key
 - [member-is-asked-for-body](member-is-asked-for-body.md): A member was asked for its body again
 - [member-is-listed-as-refused](member-is-listed-as-refused.md): A member was also listed as refused
@@ -467,6 +471,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
 - [restored-round-lacks-model-file](restored-round-lacks-model-file.md): A restored round lacks its model's file
 - [result-download-timeout](result-download-timeout.md): Downloads of results had no storage timeout
+- [result-late-after-zone-loss](result-late-after-zone-loss.md): After a zone's loss, some clients saw the result 11 s late
 - [result-replaces-foreign-directory](result-replaces-foreign-directory.md): `onesum result` replaced an unrelated `bundle.json`
 - [result-withholds-witness](result-withholds-witness.md): `result --device` detected a fork and told no aggregator
 - [resumed-task-pages](resumed-task-pages.md): A task paged when its model arrived after a pause
@@ -514,16 +519,19 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
 - [shipped-cache-lacks-catalogue](shipped-cache-lacks-catalogue.md): The shipped cache refused the catalogue and every schema
 - [short-missing-mount-aborts-round](short-missing-mount-aborts-round.md): A mount that was missing between two checks caused the automatic abort
+- [short-outage-collapses-intake](short-outage-collapses-intake.md): A short outage collapsed intake
 - [side-by-side-drops-revocations](side-by-side-drops-revocations.md): The side-by-side upgrade dropped every revocation
 - [silent-cache-costs-phone-its-round](silent-cache-costs-phone-its-round.md): A silent cache made a phone discard its trained update
 - [silent-cache-makes-phone-miss-round](silent-cache-makes-phone-miss-round.md): A silent cache cost a phone two minutes for each transfer, and so its round
 - [silent-store-stalls-restore](silent-store-stalls-restore.md): With one silent store, `restore` took 3 s for every four blobs
 - [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
+- [simulator-close-meets-killed-quorum](simulator-close-meets-killed-quorum.md): A simulation failed when its `close` met a killed quorum
 - [slow-ledger-link](slow-ledger-link.md): One batch on a slow link to etcd stopped all receipts
 - [slow-mount-restarts-aggregators](slow-mount-restarts-aggregators.md): One slow store directory put every aggregator in a restart loop
 - [slow-replicas-delay-receipts](slow-replicas-delay-receipts.md): With very slow replicas, admitted uploads waited over 3 s
 - [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
 - [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
+- [slow-store-hides-repairs](slow-store-hides-repairs.md): A slow store hid the stored repairs, so a joined replica stayed without its seeds
 - [slow-store-hides-schema](slow-store-hides-schema.md): `remove-store` called a schema missing that a slow store had
 - [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
 - [small-clip-norm-saturates-floats](small-clip-norm-saturates-floats.md): A model's smaller clip norm saturates floats in a schema with many integers
@@ -606,3 +614,4 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [wrong-digest-gets-model](wrong-digest-gets-model.md): A closed round served its model under a wrong digest
 - [zero-update-receipt](zero-update-receipt.md): A saved all-zero update could not recover its receipt
 - [zero-updates-expose-new-device](zero-updates-expose-new-device.md): Zero updates filled the floor, and a sum was one device's update
+- [zone-loss-overload-never-ends](zone-loss-overload-never-ends.md): Overload after a zone's loss outlasted the loss

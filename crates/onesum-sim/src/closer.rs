@@ -1,11 +1,17 @@
 //! Ends the rounds of the run's own cluster before their deadlines, as an operator can.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
 use tokio::process::Command;
+use tokio::time::{Instant, sleep};
 
 use crate::SimulationError;
+
+/// Outlasts a fault that stops a quorum of the replicas.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs `onesum close`, which resolves the paths in an aggregator's config.
 pub(crate) struct RoundCloser {
@@ -16,18 +22,31 @@ pub(crate) struct RoundCloser {
 }
 
 impl RoundCloser {
-    /// Does nothing if `round` has closed already.
+    /// Does nothing if `round` has closed already. It repeats the command while that asks for a repetition.
     pub async fn close_round(&self, round: RoundNumber) -> Result<(), SimulationError> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            match self.run_command(round).await {
+                Err(reason)
+                    if reason.contains("repeat this command") && Instant::now() < deadline =>
+                {
+                    sleep(RETRY_DELAY).await;
+                }
+                result => return result.map_err(|reason| SimulationError::Close { round, reason }),
+            }
+        }
+    }
+
+    async fn run_command(&self, round: RoundNumber) -> Result<(), String> {
         let mut command = Command::new(&self.program);
         command.args(["close", &round.to_string()]);
         command.args(self.task_name.iter().flat_map(|name| ["--task", name]));
         command.arg("--config");
         let output = command.arg(&self.config_path).kill_on_drop(true).output();
-        let reason = match output.await {
-            Ok(output) if output.status.success() => return Ok(()),
-            Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
-            Err(error) => error.to_string(),
-        };
-        Err(SimulationError::Close { round, reason })
+        let output = output.await.map_err(|error| error.to_string())?;
+        match output.status.success() {
+            true => Ok(()),
+            false => Err(String::from_utf8_lossy(&output.stderr).trim().to_owned()),
+        }
     }
 }
