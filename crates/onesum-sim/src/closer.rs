@@ -12,6 +12,7 @@ use crate::SimulationError;
 /// Outlasts a fault that stops a quorum of the replicas.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const NO_QUORUM_MESSAGE: &str = "cannot be compared with a quorum";
 
 /// Runs `onesum close`, which resolves the paths in an aggregator's config.
 pub(crate) struct RoundCloser {
@@ -22,14 +23,13 @@ pub(crate) struct RoundCloser {
 }
 
 impl RoundCloser {
-    /// Does nothing if `round` has closed already. It repeats the command while that asks for a repetition.
+    /// Does nothing if `round` has closed already. It repeats the command while that reaches no quorum.
     pub async fn close_round(&self, round: RoundNumber) -> Result<(), SimulationError> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             match self.run_command(round).await {
-                Err(reason)
-                    if reason.contains("repeat this command") && Instant::now() < deadline =>
-                {
+                Err(reason) if reason.contains(NO_QUORUM_MESSAGE) && Instant::now() < deadline => {
+                    tracing::warn!(%round, "repeating a close: {reason}");
                     sleep(RETRY_DELAY).await;
                 }
                 result => return result.map_err(|reason| SimulationError::Close { round, reason }),
