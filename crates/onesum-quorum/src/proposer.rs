@@ -306,8 +306,16 @@ impl Quorum {
 }
 
 /// Returns the first task for whose release or outcome `request` asks a vote. A replica checks the others with it.
+///
+/// A locked command has had a quorum's votes under that condition, and every task waits until it is decided.
+/// So it is completed without the condition, as it is by [`log::Request::HoldLock`] in the lock's own ballot.
 fn find_decided_task(request: &log::Request) -> Option<TaskId> {
-    let log::Request::CastVote { command, .. } = request else {
+    let log::Request::CastVote {
+        command,
+        lock: None,
+        ..
+    } = request
+    else {
         return None;
     };
     command.list_parts().first()?.find_round_task()

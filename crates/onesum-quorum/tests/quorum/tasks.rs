@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{Refusal, Reply, Request};
-use onesum_log::{CommandError, TaskChangeError};
+use onesum_log::{self as log, Ballot, Command, CommandError, Lock, Proposal, TaskChangeError};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     AbortReason, DESCRIPTOR_LOOKAHEAD, Digest, FIRST_TASK_NAME, Hashable, RoundNumber, TaskRequest,
@@ -364,4 +364,75 @@ async fn waiting_for_decisions_that_another_process_wins_is_no_progress() {
             assert_eq!(results, [(false, 2); 2]);
         }
     }
+}
+
+/// Has every replica hold a lock on `command` from ballot 0, and then vote for it in ballot 1.
+fn lock_and_open_next_ballot(enclave: &TestReplicas, command: Command) {
+    let state_digest = enclave.replicas[0].read_state().unwrap().state.digest();
+    let voters = || enclave.replicas[..3].iter();
+    let lock = Lock {
+        acks: voters().map(|voter| cast_vote(voter, &command)).collect(),
+        proposal: Proposal {
+            state_digest,
+            ballot_number: 0,
+            command: command.clone(),
+        },
+    };
+    let endorse_ballot = |voter: &Arc<_>| {
+        let previous = Ballot::default();
+        match send_log_request(
+            voter,
+            log::Request::EndorseBallot {
+                state_digest,
+                previous,
+            },
+        ) {
+            log::Reply::Vote(vote) => vote,
+            reply => panic!("expected an endorsement, got {reply:?}"),
+        }
+    };
+    let request = log::Request::CastVote {
+        state_digest,
+        ballot: Ballot {
+            number: 1,
+            endorsements: voters().map(endorse_ballot).collect(),
+        },
+        command,
+        lock: Some(lock.clone()),
+    };
+    for replica in &enclave.replicas {
+        send_log_request(replica, log::Request::HoldLock(lock.clone()));
+        send_log_request(replica, request.clone());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_of_an_unconfirmed_task_is_completed_and_its_next_command_waits() {
+    let (enclave, quorum, round) = start_round().await;
+    let (idle_client, fixture) = add_tasks(&enclave, &quorum, 1).await.remove(0);
+    let (task_id, idle_round) = (
+        fixture.trust.task.id(),
+        fetch_round(&idle_client, ROUND).await,
+    );
+    wait_until_idle().await;
+    let command = Command::Release {
+        task_id,
+        round: ROUND,
+        release: None,
+    };
+    lock_and_open_next_ballot(&enclave, command);
+    (enclave.replicas.iter()).for_each(|replica| replica.reboot());
+    let states = quorum.probe_replicas().await.into_iter();
+    let starts = (0..).zip(states.map(|state| state.unwrap().unconfirmed_start.unwrap()));
+    quorum
+        .confirm_states(&Vec::from_iter(starts))
+        .await
+        .unwrap();
+    abort_round(&quorum, &round).await;
+
+    let abort = build_abort(&idle_round, AbortReason::TooFewMembers, 0);
+    assert!(idle_client.decide_outcome(&abort).await.is_err());
+    let state = quorum.fetch_state().await.unwrap();
+    let task = &state.state().tasks[&task_id];
+    assert_eq!((task.next_round, task.release), (ROUND, Some(None)));
 }
