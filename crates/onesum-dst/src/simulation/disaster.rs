@@ -67,7 +67,7 @@ impl Simulation {
             ));
         }
 
-        let mut checker = GapChecker::new(revert);
+        let mut checker = GapChecker::new(cluster.trust_file.task.id(), revert);
         while let Ok(event) = self.events.lock().try_recv() {
             checker.add_event(event);
         }

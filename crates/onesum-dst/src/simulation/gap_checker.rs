@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onesum_enclave::message::{Reply, Request};
 use onesum_log::{self as log, Command};
-use onesum_protocol::{Certificate, Digest, Document, Hashable, Outcome, RoundNumber};
+use onesum_protocol::{Certificate, Digest, Document, Hashable, Outcome, RoundNumber, TaskId};
+use onesum_sim::checker::find_task_part;
 use onesum_sim::history::{DocumentKind, Event, Timestamp};
 
 use crate::devices::WitnessDelivery;
@@ -30,6 +31,7 @@ enum Subject {
 }
 
 pub(super) struct GapChecker {
+    task_id: TaskId,
     revert: Option<Revert>,
     served_outcomes: BTreeMap<RoundNumber, BTreeSet<Digest>>,
     /// For each decided value, when a replica first signed the state that has it.
@@ -38,8 +40,9 @@ pub(super) struct GapChecker {
 }
 
 impl GapChecker {
-    pub fn new(revert: Option<Revert>) -> Self {
+    pub fn new(task_id: TaskId, revert: Option<Revert>) -> Self {
         Self {
+            task_id,
             revert,
             served_outcomes: BTreeMap::new(),
             decisions: BTreeMap::new(),
@@ -66,17 +69,18 @@ impl GapChecker {
                 else {
                     return;
                 };
-                let (key, digest) = match &confirmation.proposal.command {
-                    Command::Release {
-                        round,
-                        release: Some(release),
-                        ..
-                    } => ((*round, Subject::Release), release.digest()),
-                    Command::Outcome { outcome, .. } => {
-                        ((outcome.round(), Subject::Outcome), outcome.digest())
-                    }
-                    _ => return,
-                };
+                let (key, digest) =
+                    match find_task_part(&confirmation.proposal.command, self.task_id) {
+                        Command::Release {
+                            round,
+                            release: Some(release),
+                            ..
+                        } => ((*round, Subject::Release), release.digest()),
+                        Command::Outcome { outcome, .. } => {
+                            ((outcome.round(), Subject::Outcome), outcome.digest())
+                        }
+                        _ => return,
+                    };
                 self.decisions
                     .entry(key)
                     .or_default()

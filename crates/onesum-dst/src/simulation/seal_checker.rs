@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use onesum_enclave::message::{EpochId, Reply, Request, Watermark};
 use onesum_log::{self as log, Command};
-use onesum_protocol::{MemberSet, RoundNumber};
+use onesum_protocol::{MemberSet, RoundNumber, TaskId};
 use onesum_sim::history::ReplicaExchange;
+
+type TaskRound = (TaskId, RoundNumber);
 
 pub(super) struct SealChecker {
     quorum_size: usize,
     /// The indexes of the replicas that have confirmed each final watermark, in each epoch.
-    seals: BTreeMap<RoundNumber, HashMap<(MemberSet, EpochId), BTreeSet<u8>>>,
+    seals: BTreeMap<TaskRound, HashMap<(MemberSet, EpochId), BTreeSet<u8>>>,
     unsealed_rounds: BTreeSet<RoundNumber>,
 }
 
@@ -48,14 +50,16 @@ impl SealChecker {
                 }),
                 _,
             ) => {
-                if let &Command::Release {
-                    round,
-                    release: Some(release),
-                    ..
-                } = command
-                    && !self.is_sealed(round, release.members)
-                {
-                    self.unsealed_rounds.insert(round);
+                for part in command.list_parts() {
+                    if let &Command::Release {
+                        task_id,
+                        round,
+                        release: Some(release),
+                    } = part
+                        && !self.is_sealed((task_id, round), release.members)
+                    {
+                        self.unsealed_rounds.insert(round);
+                    }
                 }
             }
             _ => {}
@@ -73,12 +77,15 @@ impl SealChecker {
 
     fn record_watermark(&mut self, replica_index: u8, epoch: EpochId, watermark: &Watermark) {
         if watermark.exclusion.is_final() {
-            let seals = self.seals.entry(watermark.round).or_default();
+            let seals = self
+                .seals
+                .entry((watermark.task_id, watermark.round))
+                .or_default();
             (seals.entry((watermark.members, epoch)).or_default()).insert(replica_index);
         }
     }
 
-    fn is_sealed(&self, round: RoundNumber, members: MemberSet) -> bool {
+    fn is_sealed(&self, round: TaskRound, members: MemberSet) -> bool {
         let mut seals = self.seals.get(&round).into_iter().flatten();
         seals.any(|(&(sealed, _), holders)| sealed == members && holders.len() >= self.quorum_size)
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onesum_log::{Command, Proposal, Reply, Request};
-use onesum_protocol::{Digest, Hashable, RoundNumber};
+use onesum_protocol::{Digest, Hashable, RoundNumber, TaskId};
 
 use super::{Promise, Violation};
 use crate::history::{ReplicaExchange, Revert, Timestamp};
@@ -42,7 +42,13 @@ struct Ack {
 }
 
 impl AckEvidence {
-    pub fn add_exchange(&mut self, exchange: &ReplicaExchange, request: &Request, reply: &Reply) {
+    pub fn add_exchange(
+        &mut self,
+        exchange: &ReplicaExchange,
+        request: &Request,
+        reply: &Reply,
+        task_id: TaskId,
+    ) {
         let Some(proposal) = find_proposal(request) else {
             return;
         };
@@ -52,7 +58,9 @@ impl AckEvidence {
             command_digest: proposal.command.digest(),
         };
         let state = self.states.entry(proposal.state_digest).or_default();
-        state.subject = state.subject.or(find_subject(&proposal.command));
+        state.subject = state
+            .subject
+            .or(find_subject(find_task_part(&proposal.command, task_id)));
         let acks = match (request, reply) {
             (Request::CastVote { .. }, Reply::Vote(_)) => &mut state.votes,
             (Request::HoldLock(_), Reply::Vote(_)) => &mut state.holds,
@@ -134,6 +142,14 @@ pub(super) fn find_proposal(request: &Request) -> Option<Proposal> {
         Request::SignState(confirmation) => Some(confirmation.proposal.clone()),
         _ => None,
     }
+}
+
+/// Returns the part of a group that concerns `task_id`, of which a valid group has at most one. Any other
+/// `command` is returned as it is.
+pub fn find_task_part(command: &Command, task_id: TaskId) -> &Command {
+    (command.list_parts().iter())
+        .find(|part| part.find_round_task() == Some(task_id))
+        .unwrap_or(command)
 }
 
 /// Returns the round that `command` decides something of, and the promise that protects that.

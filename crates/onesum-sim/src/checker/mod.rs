@@ -22,6 +22,7 @@ use onesum_log::{CertifiedState, Reply as LogReply, Response};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber, Task};
 
+pub use self::acks::find_task_part;
 use self::acks::{AckEvidence, find_proposal, find_subject};
 pub use self::files::{HistoryError, check_history_files};
 use self::finality::FinalityEvidence;
@@ -193,7 +194,7 @@ impl Checker {
         if let (ReplicaRequest::Log(request), ReplicaReply::Log(Response(Ok(reply)))) =
             (&exchange.request, &exchange.reply)
         {
-            (self.acks).add_exchange(exchange, request, reply);
+            (self.acks).add_exchange(exchange, request, reply, self.task.id());
             if let LogReply::State(Some(state)) = reply {
                 self.add_state(state);
             }
@@ -201,9 +202,9 @@ impl Checker {
         let round = match &exchange.request {
             ReplicaRequest::DescribeRelease { round, .. }
             | ReplicaRequest::ReleaseKey { round, .. } => Some(*round),
-            ReplicaRequest::Log(request) => {
-                find_proposal(request).and_then(|proposal| Some(find_subject(&proposal.command)?.1))
-            }
+            ReplicaRequest::Log(request) => find_proposal(request).and_then(|proposal| {
+                Some(find_subject(find_task_part(&proposal.command, self.task.id()))?.1)
+            }),
             _ => None,
         };
         if let Some(round) = round {

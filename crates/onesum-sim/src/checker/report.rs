@@ -10,6 +10,7 @@ use onesum_protocol::{ModelDigest, Task};
 use serde::{Deserialize, Serialize};
 
 use super::Violation;
+use super::acks::find_task_part;
 use crate::history::{Event, Exchange, Reply};
 
 /// One defect can break a promise for every phone, so a report lists this many of each kind.
@@ -95,15 +96,17 @@ impl Coverage {
             }
             Event::Observation(observation) => self.count_exchange(&observation.exchange),
             Event::Replica(exchange) => match &exchange.request {
-                ReplicaRequest::Log(LogRequest::CastVote { command, .. }) => match command {
-                    Command::Release {
-                        release: Some(release),
-                        ..
-                    } if release.members.count < task.parameters().min_member_count => {
-                        self.floor_request_count += 1
+                ReplicaRequest::Log(LogRequest::CastVote { command, .. }) => {
+                    match find_task_part(command, task.id()) {
+                        Command::Release {
+                            release: Some(release),
+                            ..
+                        } if release.members.count < task.parameters().min_member_count => {
+                            self.floor_request_count += 1
+                        }
+                        _ => self.second_vote_request_count += 1,
                     }
-                    _ => self.second_vote_request_count += 1,
-                },
+                }
                 ReplicaRequest::ReleaseKey { .. } => self.key_request_count += 1,
                 _ => {}
             },

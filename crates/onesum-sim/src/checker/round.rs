@@ -13,6 +13,7 @@ use onesum_protocol::{
     Task, Verdict, VerifiedOutcome,
 };
 
+use super::acks::find_task_part;
 use super::votes::VoteTally;
 use super::{Coverage, Promise, Violation};
 use crate::OutcomeKind;
@@ -117,18 +118,20 @@ impl RoundEvidence {
             (_, ReplicaReply::Key { row_sums, .. }) => {
                 (self.unmasked_row_digests).push(Digest(compute_row_sums_digest(row_sums)));
             }
-            (ReplicaRequest::Log(LogRequest::CastVote { command, .. }), _) => match command {
-                Command::Release {
-                    release: Some(release),
-                    ..
-                } if is_granted => self.check_floor(release, task),
-                Command::Outcome { outcome, .. } => {
-                    self.outcome_requests.push((**outcome, is_granted))
+            (ReplicaRequest::Log(LogRequest::CastVote { command, .. }), _) => {
+                match find_task_part(command, task.id()) {
+                    Command::Release {
+                        release: Some(release),
+                        ..
+                    } if is_granted => self.check_floor(release, task),
+                    Command::Outcome { outcome, .. } => {
+                        self.outcome_requests.push((**outcome, is_granted))
+                    }
+                    _ => {}
                 }
-                _ => {}
-            },
+            }
             (ReplicaRequest::Log(LogRequest::SignState(confirmation)), _) if is_granted => {
-                match &confirmation.proposal.command {
+                match find_task_part(&confirmation.proposal.command, task.id()) {
                     Command::Release {
                         release: Some(release),
                         ..

@@ -6,8 +6,8 @@ use onesum_enclave::message::Refusal;
 use onesum_log::{Ballot, Command, Request as LogRequest};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    AbortReason, Certificate, Digest, Document, Hashable, Linked, MemberList, ModelDigest, Outcome,
-    Submission, Verdict, Vote, prepare_submission,
+    AbortReason, Certificate, Digest, Document, Hashable, Linked, MemberList, MemberSet,
+    ModelDigest, Outcome, Release, Submission, TaskId, Verdict, Vote, prepare_submission,
 };
 use rayon::prelude::*;
 
@@ -529,6 +529,53 @@ fn an_abort_for_a_commitment_mismatch_fails() {
         COHORT.fixture.certify(outcome).to_bytes(),
     );
     assert_violation(events, Promise::P9, "aborted");
+}
+
+#[test]
+fn a_group_is_checked_by_the_part_of_the_checked_task() {
+    let (outcome, ..) = CORRECT.build_result();
+    let (own_id, other_id) = (outcome.descriptor.task_id(), TaskId(Digest::default()));
+    let build_history = |[own_count, other_count]: [u32; 2]| {
+        let build_part = |(task_id, count)| Command::Release {
+            task_id,
+            round: ROUND,
+            release: Some(Release {
+                descriptor: outcome.descriptor,
+                members: MemberSet {
+                    count,
+                    ..outcome.members
+                },
+                model_digest: ModelDigest::NONE,
+                row_sums_digest: Digest::default(),
+            }),
+        };
+        let request = LogRequest::CastVote {
+            state_digest: Digest::default(),
+            ballot: Ballot::default(),
+            command: Command::Group(
+                [(other_id, other_count), (own_id, own_count)]
+                    .map(build_part)
+                    .into(),
+            ),
+            lock: None,
+        };
+        let vote = Vote::sign(&outcome, 0, &COHORT.fixture.ballot_keys[0]);
+        let reply = ReplicaReply::Log(Response(Ok(LogReply::Vote(vote))));
+        extend_history(build_replica_exchange(ReplicaRequest::Log(request), reply))
+    };
+    assert_violation(build_history([999, 1_001]), Promise::P4, "a release of 999");
+    let floor_request_count = check_events(build_history([999, 1_001]))
+        .coverage
+        .floor_request_count;
+    let report = check_events(build_history([1_001, 999]));
+    assert_eq!(
+        (
+            floor_request_count,
+            report.coverage.floor_request_count,
+            report.violation_count
+        ),
+        (1, 0, 0)
+    );
 }
 
 #[test]
