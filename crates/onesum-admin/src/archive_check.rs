@@ -155,6 +155,18 @@ impl VerifiedLedger<'_> {
 
     /// Lists the finished rounds of which `blobs` lacks the certificate or a retained file.
     async fn list_incomplete_rounds(&self, blobs: &BlobStore) -> Result<BTreeSet<RoundNumber>> {
+        match self.list_unlisted_rounds(blobs, false).await? {
+            rounds if rounds.is_empty() => Ok(rounds),
+            // After a format, a slow store may have the only copy.
+            _ => self.list_unlisted_rounds(blobs, true).await,
+        }
+    }
+
+    async fn list_unlisted_rounds(
+        &self,
+        blobs: &BlobStore,
+        waits_for_slow_stores: bool,
+    ) -> Result<BTreeSet<RoundNumber>> {
         let CertifiedHead {
             head,
             pending_round,
@@ -162,7 +174,10 @@ impl VerifiedLedger<'_> {
         } = self.fetch_certified_head().await?;
         let (task, mut names) = (&head.trust.task, BTreeSet::new());
         for directory in list_archive_directories(blobs, task, pending_round).await? {
-            names.extend(blobs.list(&directory).await?);
+            names.extend(match waits_for_slow_stores {
+                true => blobs.list_every_store(&directory).await?,
+                false => blobs.list(&directory).await?,
+            });
         }
         // Results may have expired during the listing.
         let (retention, mut complete) = (self.read_head().await?.retention, BTreeSet::new());
