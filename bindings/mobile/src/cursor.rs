@@ -101,7 +101,7 @@ pub(crate) struct Cursor {
     /// The refusals as `overloaded`.
     #[serde(default)]
     pub(crate) overload_count: u32,
-    /// The sends that got `unavailable`. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    /// The sends that got `unavailable`, and the calls of [`Self::leave_group`]. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
     #[serde(default)]
     pub(crate) unavailable_count: u32,
     /// The upload's [`GROUP_HEADER`](onesum_client::GROUP_HEADER).
@@ -288,13 +288,29 @@ impl Cursor {
     pub(crate) fn record_upload_prefix(&mut self, byte_count: u64) {
         if let Some((url_index, range)) = self.last_send.take()
             && url_index == self.get_url_index()
-            && byte_count > range.start
         {
-            let unsent_bytes = range.end.saturating_sub(byte_count + LOST_BYTES_PER_SEND);
-            self.spent_bytes = self.spent_bytes.saturating_sub(unsent_bytes);
-            self.record_progress();
+            if byte_count > range.start {
+                let unsent_bytes = range.end.saturating_sub(byte_count + LOST_BYTES_PER_SEND);
+                self.spent_bytes = self.spent_bytes.saturating_sub(unsent_bytes);
+                self.record_progress();
+            } else {
+                self.leave_group();
+            }
         }
         self.record_prefix(byte_count);
+    }
+
+    /// Like [`Self::record_upload_prefix`], after a request with only the last byte, which was not meant to arrive.
+    pub(crate) fn record_probe_reply(&mut self, byte_count: u64) {
+        self.last_send = None;
+        self.record_prefix(byte_count);
+    }
+
+    /// Changes a grouped upload's route through a load balancer. An aggregator that seems healthy but takes no
+    /// uploads would otherwise stop the whole task.
+    pub(crate) fn leave_group(&mut self) {
+        let step = self.group_number.is_some().into();
+        self.unavailable_count = self.unavailable_count.saturating_add(step);
     }
 
     /// Forgets the failures if the prefix has grown, so that a slow link is never given up on.

@@ -319,6 +319,9 @@ impl Participant {
             }
             Err(error) => Err(ClientError::Reply(error)),
         };
+        if was_lookup && matches!(step, Ok(UploadStep::Retry(_)) | Err(ClientError::Reply(_))) {
+            cursor.leave_group();
+        }
         if let Ok(UploadStep::Retry(error)) | Err(ClientError::Reply(error)) = &step
             && let Some(step) = self.plan_extra_request(&mut cursor, error)?
         {
@@ -331,7 +334,7 @@ impl Participant {
                 return Ok(step);
             }
             Ok(UploadStep::Send { offset }) if was_probe => {
-                cursor.record_upload_prefix(offset);
+                cursor.record_probe_reply(offset);
                 return self.send_suffix(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {

@@ -2,12 +2,13 @@
 
 use std::{fs, thread};
 
-use onesum_client::ROUTE_HEADER;
+use onesum_client::{GROUP_HEADER, ROUTE_HEADER};
 use onesum_mobile::{HttpReply, HttpRequest, OnesumError, Step, UploadInfo, UploadStatus};
 use onesum_protocol::api::{ErrorCode, OFFSET_HEADER, Problem};
 
 use crate::support::{
-    ROUND, build_reply, enrol_participant, expect_request, get_entry, read_submission,
+    ROUND, announce_round, build_reply, enrol_participant, expect_request, get_entry,
+    read_submission,
 };
 use crate::{App, assert_error, build_problem, encode_problem, generate_update, get_host};
 
@@ -351,6 +352,35 @@ fn unavailable_changes_the_route() {
     let lookup = expect_request(app.reply(&upload, build_problem(ErrorCode::Unavailable)));
     let upload = expect_request(app.reply(&lookup, report_prefix(0)));
     assert_eq!(upload.headers[ROUTE_HEADER], "1");
+}
+
+#[test]
+fn a_group_s_route_changes_after_a_send_without_progress_and_after_a_failed_lookup() {
+    let app = App::create();
+    let mut current: serde_json::Value =
+        serde_json::from_slice(&announce_round(&app.fixture, ROUND)).unwrap();
+    current["upload_group_count"] = 1.into();
+    let request = expect_request::<()>(Ok(app.launch().find_round()));
+    app.store_chain();
+    let Ok(Step::RoundFound { round }) = app.reply(&request, build_reply(200, current.to_string()))
+    else {
+        panic!("expected a round");
+    };
+    let update = generate_update(1);
+    let upload = expect_request(app.launch().prepare_integers(
+        &round,
+        bytemuck::cast_slice(&update),
+        None,
+        None,
+    ));
+    assert!(upload.headers.contains_key(GROUP_HEADER));
+
+    let lookup = expect_request(app.fail(&upload));
+    assert!(!lookup.headers.contains_key(ROUTE_HEADER));
+    let upload = expect_request(app.reply(&lookup, report_prefix(0)));
+    assert_eq!(upload.headers[ROUTE_HEADER], "1");
+    let lookup = expect_request(app.fail(&upload));
+    assert_eq!(expect_request(app.fail(&lookup)).headers[ROUTE_HEADER], "2");
 }
 
 #[test]

@@ -72,6 +72,7 @@ impl Aggregators {
         let uploader = Uploader {
             aggregators,
             group,
+            last_send: None,
             needs_admission_probe: false,
             trust,
             device,
@@ -95,6 +96,8 @@ struct Uploader<'a> {
     device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
     group: Option<UploadGroup>,
+    /// The URL index and the offset of a grouped upload's last send, until a reply shows what arrived of it.
+    last_send: Option<(usize, u64)>,
     /// Whether the next send has only the last byte.
     needs_admission_probe: bool,
     receipt_header: Option<(&'static str, String)>,
@@ -198,6 +201,9 @@ impl Uploader<'_> {
             let reply = match reply {
                 Ok(reply) => reply,
                 Err(error) => {
+                    if is_admission_probe || matches!(request, NextRequest::LookUp) {
+                        self.leave_group(url_index);
+                    }
                     self.failover.record_failure(error, None)?;
                     request = NextRequest::LookUp;
                     continue;
@@ -258,11 +264,20 @@ impl Uploader<'_> {
                     NextRequest::LookUp
                 }
                 Ok(UploadStep::Retry(error)) | Err(error) => {
+                    if matches!(request, NextRequest::LookUp) {
+                        self.leave_group(url_index);
+                    }
                     self.failover.record_failure(error, reply.retry_after)?;
                     NextRequest::LookUp
                 }
             };
         }
+    }
+
+    /// Changes a grouped upload's route through a load balancer. An aggregator that seems healthy but takes no uploads
+    /// would otherwise stop the whole task. Such an upload is small, so its prefix is worth little.
+    fn leave_group(&mut self, url_index: usize) {
+        self.routes[url_index] += u32::from(self.group.is_some());
     }
 
     fn is_budget_spent(&self) -> bool {
@@ -333,6 +348,17 @@ impl Uploader<'_> {
             self.longest_prefixes[url_index] = offset;
             self.failover.policy.record_longer_prefix();
         }
+        if (self.last_send.take())
+            .is_some_and(|(index, start)| index == url_index && offset <= start)
+        {
+            if matches!(request, NextRequest::Send { .. }) {
+                (self.failover).delay_url(parse_error(reply.status, &reply.body), None);
+            }
+            // The failed send has delayed this URL, so the lookup goes to another.
+            self.leave_group(url_index);
+            self.prefix_holder = None;
+            return NextRequest::LookUp;
+        }
         if matches!(request, NextRequest::Send { .. }) {
             self.failover
                 .delay_url(parse_error(reply.status, &reply.body), None);
@@ -376,6 +402,8 @@ impl Uploader<'_> {
         let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
         let code =
             (result.as_ref().ok()).and_then(|reply| self.record_send_reply(url_index, reply));
+        let has_new_route = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable));
+        self.last_send = (self.group.is_some() && !has_new_route).then_some((url_index, offset));
         if code != Some(ErrorCode::Overloaded) {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
             if progress.is_sustained() {

@@ -249,3 +249,44 @@ async fn a_healthy_wait_for_an_outcome_makes_only_long_polls() {
     let counts = ["/outcome$", "wait_ms"].map(|pattern| scenario.mock.count_requests(pattern));
     assert_eq!(counts, [1, 26]);
 }
+
+/// The aggregator's other replies show no fault, as on a path that drops only large packets.
+fn list_body_faults() -> [Fault; 4] {
+    [
+        Fault::StallUploadAfter { chunk_count: 0 },
+        Fault::RefuseConnection,
+        Fault::CutUploadAfter { chunk_count: 0 },
+        Fault::Answer(502, Vec::new()),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_leaves_an_aggregator_that_gets_no_body() {
+    for fault in list_body_faults() {
+        let scenario = Scenario::new(1);
+        scenario.mock.inject_always("PUT node0", fault);
+        let client = scenario.build_client(true).await;
+        client.upload(&scenario.upload).await.unwrap();
+        let counts = ["PUT node0", "PUT"].map(|pattern| scenario.mock.count_requests(pattern));
+        assert_eq!(counts, [1, 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_s_route_changes_after_each_send_without_progress_and_each_failed_lookup() {
+    let cases = list_body_faults().map(|fault| ("PUT", 2, fault));
+    for (pattern, count, fault) in
+        cases
+            .into_iter()
+            .chain([("/updates/", 3, Fault::RefuseConnection)])
+    {
+        let Scenario { mock, upload } = Scenario::new(1);
+        mock.inject_times(pattern, count, fault);
+        let client = mock.build_client(1);
+        mock.prime_client(&client).await;
+        client.upload(&upload).await.unwrap();
+        let last_send = mock.list_requests("PUT").pop().unwrap();
+        let route = last_send.headers["onesum-route"].to_str().unwrap();
+        assert!(route.parse::<u32>().unwrap() >= 2, "{pattern}: {route}");
+    }
+}
