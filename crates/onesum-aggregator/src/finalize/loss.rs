@@ -8,8 +8,8 @@ use onesum_protocol::RoundNumber;
 use onesum_state::blobs::locate_checkpoint;
 use onesum_state::ledger::{RoundLog, has_abort_request};
 use onesum_storage::{BlobError, CheckpointStore, Ledger};
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::error::Result;
 
@@ -19,7 +19,7 @@ const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct CheckpointLoss {
     /// The round of the latest failed read, and the time of its first.
-    unreadable_since: Mutex<Option<(RoundNumber, Instant)>>,
+    unreadable_since: watch::Sender<Option<(RoundNumber, Instant)>>,
 }
 
 impl CheckpointLoss {
@@ -33,17 +33,25 @@ impl CheckpointLoss {
         store: &CheckpointStore,
         log: &RoundLog,
     ) -> Result<bool> {
-        let failure_duration = {
-            let mut start = self.unreadable_since.lock();
+        let mut failure_duration = Duration::ZERO;
+        self.unreadable_since.send_modify(|start| {
             start.take_if(|(earlier_round, _)| *earlier_round != log.round());
-            start
-                .get_or_insert((log.round(), Instant::now()))
-                .1
-                .elapsed()
-        };
+            let (_, since) = start.get_or_insert((log.round(), Instant::now()));
+            failure_duration = since.elapsed();
+        });
         Ok(has_abort_request(ledger, log.round()).await?
             && (failure_duration >= READ_FAILURE_TIMEOUT
                 || has_absent_checkpoint(store, log).await))
+    }
+
+    /// Returns [`READ_FAILURE_TIMEOUT`] after the first failed read of `round`.
+    pub async fn wait_for_read_timeout(&self, round: RoundNumber) {
+        let mut starts = self.unreadable_since.subscribe();
+        let is_of_round = |start: &Option<_>| matches!(start, Some((own, _)) if *own == round);
+        let start = (starts.wait_for(is_of_round).await).map(|start| *start);
+        if let Ok(Some((_, since))) = start {
+            sleep_until(since + READ_FAILURE_TIMEOUT).await;
+        }
     }
 }
 
