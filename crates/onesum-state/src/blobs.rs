@@ -93,7 +93,10 @@ pub async fn list_round_blobs(
     log: &RoundLog,
 ) -> Result<Vec<CheckpointLocation>, BlobError> {
     let round = log.round();
-    let envelope_names = store.list(&build_envelope_directory(round)).await?;
+    // After a format, a slow store may have the only copy.
+    let envelope_names = store
+        .list_every_store(&build_envelope_directory(round))
+        .await?;
     let checkpoints = (log.list_checkpoints().into_iter()).map(|one| locate_checkpoint(round, one));
     let batch_files = (log.list_commits().into_iter()).map(|one| locate_batch_file(round, &one));
     let envelopes = envelope_names.into_iter().map(Into::into);

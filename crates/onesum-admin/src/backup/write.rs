@@ -50,7 +50,8 @@ impl VerifiedLedger<'_> {
             }
         }
         let all_records = read_records(self.admin.get_ledger()).await?;
-        let mut report = self.write_task(&backup, retention).await?;
+        let is_unrepaired = self.admin.read_unrepaired_version().await?.is_some();
+        let mut report = self.write_task(&backup, retention, is_unrepaired).await?;
         report.lost_schemas =
             list_missing_schemas(&backup.blobs, &self.admin.trust, &all_records).await?;
         // One task's failure must leave no other without a backup.
@@ -63,7 +64,7 @@ impl VerifiedLedger<'_> {
                 let _lock = backup.acquire_lock()?;
                 task.verify_ledger()
                     .await?
-                    .write_task(&backup, retention)
+                    .write_task(&backup, retention, is_unrepaired)
                     .await
             };
             let result = write.await.map_err(|error| error.to_string());
@@ -90,10 +91,12 @@ impl VerifiedLedger<'_> {
         Ok(())
     }
 
+    /// With `is_unrepaired`, a slow store may have the only copy of a file, so each listing waits for it.
     async fn write_task(
         &self,
         backup: &BackupDirectory,
         retention: ResultRetention,
+        is_unrepaired: bool,
     ) -> Result<BackupReport> {
         let certified = self.fetch_certified_head().await?;
         let mut manifest = self.build_manifest(backup, &certified).await?;
@@ -114,7 +117,10 @@ impl VerifiedLedger<'_> {
             for record in read_records(self.admin.get_ledger()).await?.values() {
                 archive_record(&backup.blobs, record).await?;
             }
-            schemas = blobs.list(SCHEMAS).await?;
+            schemas = match is_unrepaired {
+                true => blobs.list_every_store(SCHEMAS).await?,
+                false => blobs.list(SCHEMAS).await?,
+            };
         }
         let mut names = backup.list_blobs().await?;
         names.extend(schemas);
@@ -125,6 +131,9 @@ impl VerifiedLedger<'_> {
             let listing = blobs.read_listing(&directory).await?;
             is_listing_complete &= listing.is_complete;
             names.extend(listing.names);
+            if is_unrepaired && !listing.is_complete {
+                names.extend(blobs.list_every_store(&directory).await?);
+            }
         }
         let has_expired = async |round| Ok(self.read_head().await?.retention.is_expired(round));
         let contents = copy_blobs(blobs, &backup.blobs, names, has_expired).await?;

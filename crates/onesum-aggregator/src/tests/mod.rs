@@ -44,6 +44,7 @@ mod retries;
 mod revocation_model;
 mod round_control;
 mod round_durations;
+mod slow_stores;
 mod staging;
 mod staging_memory;
 mod stale_view;

@@ -1,6 +1,6 @@
 //! Stores that run on an empty disk, on another store's or task's disk, or on an earlier copy of their own.
 
-use onesum_admin::{LostResults, StoreChange};
+use onesum_admin::StoreChange;
 use onesum_protocol::api::{Status, StoreStatus};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_state::blobs::locate_checkpoint;
@@ -302,46 +302,4 @@ async fn a_move_to_a_store_that_takes_no_write_changes_nothing() {
     );
     assert_eq!(cluster.read_head().await.map.value.version, 1);
     cluster.assert_next_round_publishes(&node).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_result_that_only_a_slow_store_has_is_not_missing() {
-    let cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    let phones = cluster.fill_round(&node, 1_000).await;
-    cluster.close_round().await;
-    cluster.assert_published(&node, &phones).await;
-    let names = wait_for_value(async || {
-        let mut names = Vec::new();
-        for store in &cluster.stores {
-            names.push(store.list("results").await.unwrap());
-        }
-        (names.iter().all(|own| *own == names[0])).then(|| names.swap_remove(0))
-    })
-    .await;
-    crash(node).await;
-    for store in &cluster.stores[1..] {
-        for name in &names {
-            store.delete(name).await.unwrap();
-        }
-    }
-
-    let faults = FaultInjector::new();
-    let delay = faults.inject_always(Fault::BlockBefore, |call| {
-        call.matches(CallKind::ListBlobs, "results")
-    });
-    let select_faults = move |address: &StoreAddress| match address.to_string().ends_with('0') {
-        true => faults.clone(),
-        false => FaultInjector::new(),
-    };
-    let dependencies = cluster.open_dependencies_with(&FaultInjector::new(), select_faults);
-    let ledger = cluster.verify_ledger_on(dependencies).await;
-    let end_delay = async {
-        delay.wait_until_triggered().await;
-        // A listing waits 0.5 s for the stores after a majority.
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-        delay.release().await;
-    };
-    let (missing, ()) = tokio::join!(ledger.list_missing_files(LostResults::Refuse), end_delay);
-    assert_eq!(missing.unwrap(), []);
 }

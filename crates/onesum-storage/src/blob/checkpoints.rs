@@ -203,9 +203,23 @@ impl CheckpointStore {
         join_all(targets.map(|client| client.delete(checkpoint.location.name.clone()))).await;
     }
 
-    /// Returns the names in `directory` and below it. It has every blob that was put, unless all its holders fail.
+    /// Returns the names in `directory` and below it. It has every blob that was put, unless its holders
+    /// have failed, or all but a slow one have lost it.
     pub async fn list(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
-        Ok(self.list_copies(directory).await?.into_keys().collect())
+        Ok(self
+            .list_copies(directory, false)
+            .await?
+            .into_keys()
+            .collect())
+    }
+
+    /// Like [`Self::list`], but waits for a slow store until its call times out.
+    pub async fn list_every_store(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
+        Ok(self
+            .list_copies(directory, true)
+            .await?
+            .into_keys()
+            .collect())
     }
 
     /// Returns the names of [`Self::list`] whose listed copies, on stores that work and are not
@@ -214,7 +228,10 @@ impl CheckpointStore {
         &self,
         directory: &str,
     ) -> Result<BTreeSet<BlobName>, BlobError> {
-        let (mut copies, stores) = (self.list_copies(directory).await?, self.0.get_list()?);
+        let (mut copies, stores) = (
+            self.list_copies(directory, false).await?,
+            self.0.get_list()?,
+        );
         copies.retain(|_, holders| {
             holders.retain(|client| !client.is_failing() && !stores.is_draining(client));
             let zones = Vec::from_iter(holders.iter().map(|client| &client.zone));
@@ -227,6 +244,7 @@ impl CheckpointStore {
     async fn list_copies(
         &self,
         directory: &str,
+        waits_for_slow_stores: bool,
     ) -> Result<BTreeMap<BlobName, Vec<Arc<StoreClient>>>, BlobError> {
         let directory = parse_list_directory(directory)?;
         let stores = self.0.get_list()?;
@@ -235,7 +253,10 @@ impl CheckpointStore {
         });
         listings.wait_for_successes(1).await?;
         (listings.wait_for_any_holder(stores.checkpoint_requirement)).await;
-        listings.wait_for_remaining().await;
+        match waits_for_slow_stores {
+            true => listings.wait_for_all().await,
+            false => listings.wait_for_remaining().await,
+        }
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for (client, names) in listings.successes {
             for name in names {
