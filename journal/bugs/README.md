@@ -33,6 +33,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [backup-merges-forked-retention](backup-merges-forked-retention.md): `backup` kept the retention boundary of a forked epoch
 - [backup-numbers-directories-by-index](backup-numbers-directories-by-index.md): `restore` refused its own backup after the list of directories was edited
 - [backup-of-lost-ledger-hides-certificates](backup-of-lost-ledger-hides-certificates.md): A backup of a lost ledger hid backed-up certificates
+- [backup-omits-model-of-slow-store](backup-omits-model-of-slow-store.md): `backup` omitted a model that only a slow store had
 - [backup-overwrites-lost-revocations](backup-overwrites-lost-revocations.md): `backup` dropped a revocation once the counts were equal
 - [backup-overwrites-migrated-revocations](backup-overwrites-migrated-revocations.md): The first backup after a migration dropped revocations
 - [backup-reports-expired-rounds-as-lost](backup-reports-expired-rounds-as-lost.md): After `migrate`, `backup` reported expired rounds as lost
@@ -208,6 +209,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [huge-weight-raises-with-noise](huge-weight-raises-with-noise.md): With noise, a weight of 2^32 was refused
 - [hung-spill-disk-stays-ready](hung-spill-disk-stays-ready.md): A node with a hung spill disk stayed ready
 - [hung-store-directory-blocks-start](hung-store-directory-blocks-start.md): No aggregator started while one store's mount hung
+- [idle-lock-blocks-results-after-power-loss](idle-lock-blocks-results-after-power-loss.md): A power loss during an idle task's decision stopped every task's results
 - [idle-node-ignores-unwritable-ledger](idle-node-ignores-unwritable-ledger.md): An idle node stayed ready while the ledger took no write
 - [idle-task-blocks-confirmation](idle-task-blocks-confirmation.md): An unconfirmed idle task stopped the results of a busy one
 - [idle-task-pages](idle-task-pages.md): An idle task paged the operator
@@ -416,6 +418,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repair-checks-removed-store](repair-checks-removed-store.md): `repair` checked a removed store instead of its replacement
 - [repair-hides-repeated-loss](repair-hides-repeated-loss.md): `repair` approved another loss of files that had been accepted as lost and then restored
 - [repair-ignores-lost-results](repair-ignores-lost-results.md): `repair` succeeded although retained results had no copy
+- [repair-misses-envelopes-of-slow-store](repair-misses-envelopes-of-slow-store.md): `repair` missed the forwarded envelopes that only a slow store had
 - [repair-succeeds-with-empty-store](repair-succeeds-with-empty-store.md): `repair` succeeded while a store was almost empty
 - [repair-trusts-lost-ledger](repair-trusts-lost-ledger.md): `repair` on a lost ledger skipped certificates
 - [repeated-assignment-is-refused](repeated-assignment-is-refused.md): A repeated model assignment was refused although it had taken effect
@@ -511,6 +514,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
 - [second-tls-rotation-cuts-off-balancer](second-tls-rotation-cuts-off-balancer.md): A second TLS rotation cut off both load balancers
 - [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
+- [seed-1190](seed-1190.md): Seed 1190: each abort of an unreadable round waited for one node's second turn
 - [seed-700282](seed-700282.md): The simulation reported that a backup did not bring back an outcome
 - [seed-701905](seed-701905.md): A round got no result with one replica's disk full and another replica cloned
 - [seed-701959](seed-701959.md): Devices failed with `stale_round_keys` while the ledger refused writes
@@ -532,6 +536,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
 - [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
 - [slow-store-hides-repairs](slow-store-hides-repairs.md): A slow store hid the stored repairs, so a joined replica stayed without its seeds
+- [slow-store-hides-results](slow-store-hides-results.md): `remove-store` and `repair` took a slow store's results for lost
 - [slow-store-hides-schema](slow-store-hides-schema.md): `remove-store` called a schema missing that a slow store had
 - [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
 - [small-clip-norm-saturates-floats](small-clip-norm-saturates-floats.md): A model's smaller clip norm saturates floats in a schema with many integers
@@ -598,6 +603,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [upgraded-enclave-attests-old-binary](upgraded-enclave-attests-old-binary.md): Rounds attested the old binary after an enclave upgrade
 - [upgraded-launcher-rejects-pinned-enclave](upgraded-launcher-rejects-pinned-enclave.md): After an upgrade within 0.3, no replica started again
 - [upload-gives-up-despite-progress](upload-gives-up-despite-progress.md): An upload gave up despite its progress
+- [upload-group-sticks-to-failing-aggregator](upload-group-sticks-to-failing-aggregator.md): One aggregator that got no bodies stopped every upload of a small task
 - [upload-waits-for-storage-twice](upload-waits-for-storage-twice.md): An upload's storage timeouts added up
 - [values-leak-across-rounds](values-leak-across-rounds.md): Values leak across rounds
 - [verifier-misread-delegates](verifier-misread-delegates.md): The independent verifier could not read a policy with a delegate
