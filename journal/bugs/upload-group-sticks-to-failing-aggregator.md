@@ -15,6 +15,6 @@
 | nginx | 45 | 7 | |
 
 **What remains.** Each device first loses about 11 s. A load balancer hashes a new route to the same one of three aggregators a third of the time, and the stall timeout doubles, so about one device in nine needs over a minute.
-An upload without a group keeps its route through such stalls, as in 0.5.0, since its prefix can be large.
+An upload without a group keeps its route through such stalls, as in 0.5.0, since its prefix can be large. That is a [known issue](../../README.md#known-issues).
 
 **Test.** `a_group_leaves_an_aggregator_that_gets_no_body`, and the two tests whose names start with `a_group_s_route_changes`.
