@@ -202,6 +202,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [growth-outage-uses-up-round](growth-outage-uses-up-round.md): After a growth to six, an outage of two replicas aborted rounds
 - [growth-oversizes-batches](growth-oversizes-batches.md): After `add-replicas`, full batches exceeded the replicas' request limit
 - [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
+- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stays at zero after an outage (open)
 - [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
 - [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
 - [high-latency-shrinks-batches](high-latency-shrinks-batches.md): High latency to etcd limited a node to about 8 receipts a second
@@ -426,6 +427,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repeated-migration-publishes-twice](repeated-migration-publishes-twice.md): A second migration permitted a second ratchet
 - [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
 - [repeated-replace-host-evicts-member](repeated-replace-host-evicts-member.md): A repeated `replace-host --address` evicted the new etcd member
+- [repeated-replace-host-evicts-stopped-member](repeated-replace-host-evicts-stopped-member.md): A repeated `replace-host` evicts the etcd member of a stopped host (open)
 - [repeated-replica-url-counts-twice](repeated-replica-url-counts-twice.md): A replica that was listed twice counted twice
 - [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
 - [repeated-roster-change-is-not-recorded](repeated-roster-change-is-not-recorded.md): A repeated roster change was missing from the authority's directory

@@ -7,7 +7,14 @@ from pathlib import Path
 
 import pytest
 
-from deployment import BINARY, FIRST_RECOVERED_ROUND, STORE_NAMES, edit_file, wait_until
+from deployment import (
+    BINARY,
+    FIRST_RECOVERED_ROUND,
+    STORE_NAMES,
+    PromiseViolation,
+    edit_file,
+    wait_until,
+)
 from pods import NAMESPACES, SET_USER, PodDeployment
 from seven_hosts import HOST_ROLES, fetch_status, kill_waiting_command, start_hosts
 from supervised import format_hosts
@@ -143,6 +150,33 @@ def test_a_repeated_replacement_keeps_the_new_etcd_member(create_deployment):
     assert find_member() == member
     deployment.run_etcdctl("endpoint", "health", name="etcd-2")
     deployment.wait_for_stores(STORE_NAMES)
+
+
+@pytest.mark.known_issue(
+    "If `replace-host` is repeated while the new host is stopped, it evicts that host's etcd member, which then cannot start. The command may still succeed.",
+    "Start the host before you repeat the command, or empty its directory.",
+)
+def test_a_repeated_replacement_keeps_the_member_of_a_stopped_host(create_deployment, has_trigger):
+    subnet = f"127.14.{70 + has_trigger}"
+    deployment = start_hosts(create_deployment, subnet)
+    deployment.stop_host(deployment.root / "h2")
+    shutil.rmtree(deployment.root / "h2")
+    arguments = ["replace-host", "h2", "--address", f"{subnet}.20"]
+
+    def has_member():
+        # The list is local to a member, which this read brings up to date.
+        deployment.run_etcdctl("get", "key")
+        members = deployment.run_etcdctl("member", "list")
+        return f", started, etcd-2, https://{subnet}.20" in members
+
+    kill_waiting_command(deployment, *arguments)
+    deployment.deliver_files()
+    wait_until(has_member, "the new etcd-2 has joined")
+    if has_trigger:
+        deployment.stop_host(deployment.root / "h2")
+    kill_waiting_command(deployment, *arguments)
+    if not has_member():
+        raise PromiseViolation("the command evicted the new etcd member")
 
 
 @NAMESPACES

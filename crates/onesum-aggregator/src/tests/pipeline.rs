@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream;
 use futures::{FutureExt, TryFutureExt};
 use onesum_crypto::testing::Check;
+use onesum_enclave::message::{Call as ReplicaCall, Request};
 use onesum_protocol::testing::Fault as UploadFault;
-use onesum_protocol::{Digest, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
-use onesum_quorum::BatchSlot;
+use onesum_protocol::{Digest, Document, MAX_BATCH_SIZE, MemberSet, Round, RoundNumber};
 use onesum_quorum::testing::build_prefixes;
+use onesum_quorum::{BatchSlot, LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_state::ledger::{CoveredPrefix, Extent, RoundTimerRecord};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
@@ -32,8 +35,13 @@ struct TestCommitter {
 
 impl TestCommitter {
     async fn start(cluster: &Cluster) -> Self {
+        Self::start_with_links(cluster, cluster.enclave.to_links()).await
+    }
+
+    async fn start_with_links(cluster: &Cluster, links: Vec<Arc<dyn ReplicaLink>>) -> Self {
         let faults = FaultInjector::new();
-        let dependencies = cluster.open_dependencies(&faults);
+        let mut dependencies = cluster.open_dependencies(&faults);
+        dependencies.quorum = Quorum::with_links(cluster.trust().clone(), links);
         let node = TaskRuntime::create_first(cluster.settings.clone(), dependencies).unwrap();
         let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run().err_into()));
         let head = node.view.refresh().await.unwrap();
@@ -184,6 +192,38 @@ async fn a_late_backlog_does_not_make_a_later_upload_late() {
     // It follows the first batch, which has two uploads.
     let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
     assert_eq!(log.members().read().entries()[2], phones[40].entry);
+}
+
+/// A replica with one worker, which takes 89 ms for each upload.
+struct SerialLink(Arc<dyn ReplicaLink>, tokio::sync::Mutex<()>);
+
+#[async_trait]
+impl ReplicaLink for SerialLink {
+    async fn send_request(&self, frame: Bytes) -> Result<LinkReply, LinkError> {
+        if let Request::SignBatch { uploads, .. } = ReplicaCall::from_bytes(&frame).unwrap().request
+        {
+            let _worker = self.1.lock().await;
+            sleep(Duration::from_millis(89) * uploads.len() as u32).await;
+        }
+        self.0.send_request(frame).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_backlog_at_slow_replicas_delays_a_later_upload_by_under_1500_ms() {
+    let cluster = Cluster::new(2);
+    let links = cluster.enclave.to_links().into_iter();
+    let links = links.map(|link| Arc::new(SerialLink(link, Default::default())) as _);
+    let committer = TestCommitter::start_with_links(&cluster, links.collect()).await;
+    let phones = cluster.prepare_phones(&committer.round, 101);
+    let backlog = committer.queue_uploads(&phones[..100]).await;
+    sleep(Duration::from_secs(4)).await;
+    let started_at = Instant::now();
+    committer.commit_uploads(&phones[100..]).await;
+    let wait = started_at.elapsed();
+    assert!(backlog.await.iter().all(Result::is_ok));
+    assert!(wait < Duration::from_millis(1_500), "{wait:?}");
+    assert!(started_at.elapsed() > 2 * wait, "the backlog outlasts it");
 }
 
 #[tokio::test(start_paused = true)]
