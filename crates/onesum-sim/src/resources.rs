@@ -18,6 +18,8 @@ use crate::report::{Component, ProcessUsage};
 /// A process that dies loses at most this much of its CPU time from the totals.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+/// If no aggregator answers, as on a saturated machine, an interval would seem to have taken no CPU time.
+const MAX_SCRAPE_COUNT: usize = 10;
 
 /// Where the figures come from.
 pub(crate) enum Probe {
@@ -76,9 +78,15 @@ impl Monitor {
         let mut readings: Vec<_> = match &self.probe {
             Probe::Local(list_processes) => list_processes().iter().flat_map(read_node).collect(),
             Probe::Remote { transport, urls } => {
-                let scrapes =
-                    join_all(urls.iter().map(|url| scrape_aggregator(transport, url))).await;
-                scrapes.into_iter().flatten().flatten().collect()
+                let mut readings = Vec::new();
+                for _ in 0..MAX_SCRAPE_COUNT {
+                    let scrapes = urls.iter().map(|url| scrape_aggregator(transport, url));
+                    readings.extend(join_all(scrapes).await.into_iter().flatten().flatten());
+                    if !readings.is_empty() {
+                        break;
+                    }
+                }
+                readings
             }
         };
         readings.extend(
