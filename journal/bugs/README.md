@@ -516,6 +516,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
 - [second-tls-rotation-cuts-off-balancer](second-tls-rotation-cuts-off-balancer.md): A second TLS rotation cut off both load balancers
 - [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
+- [seed-1085](seed-1085.md): Seed 1085: hopeless repairs were repeated at their full size
 - [seed-1190](seed-1190.md): Seed 1190: each abort of an unreadable round waited for one node's second turn
 - [seed-700282](seed-700282.md): The simulation reported that a backup did not bring back an outcome
 - [seed-701905](seed-701905.md): A round got no result with one replica's disk full and another replica cloned
@@ -532,6 +533,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [silent-store-stalls-restore](silent-store-stalls-restore.md): With one silent store, `restore` took 3 s for every four blobs
 - [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
 - [simulator-close-meets-killed-quorum](simulator-close-meets-killed-quorum.md): A simulation failed when its `close` met a killed quorum
+- [simulator-misses-server-time](simulator-misses-server-time.md): A simulation of a running deployment reported no server time
 - [slow-ledger-link](slow-ledger-link.md): One batch on a slow link to etcd stopped all receipts
 - [slow-mount-restarts-aggregators](slow-mount-restarts-aggregators.md): One slow store directory put every aggregator in a restart loop
 - [slow-replicas-delay-receipts](slow-replicas-delay-receipts.md): With very slow replicas, admitted uploads waited over 3 s

@@ -200,6 +200,7 @@ impl Quorum {
             observed
                 .progress
                 .retain(|&round, _| round >= task.next_round);
+            (observed.unrepaired_rounds).retain(|&round| round >= task.next_round);
             (
                 observed
                     .process
@@ -360,7 +361,7 @@ impl Quorum {
         // A request that will probably be refused for lack of memory is kept short too.
         let may_fail = {
             let observed = self.lock_observations(replica_index);
-            observed.has_failed_repair || observed.lacks_memory
+            observed.unrepaired_rounds.contains(&round.round) || observed.lacks_memory
         };
         if may_fail {
             batches.truncate(1);
@@ -372,16 +373,21 @@ impl Quorum {
             self.append_batches(replica_index, round.round, known, Some(&batches), is_closed);
         match append.await {
             Err(ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
+                // A caller drops this future once the other replicas' failures have ruled out a quorum.
+                (self.lock_observations(replica_index).unrepaired_rounds).insert(round.round);
                 let repair = self.repair_batches(&mut batches, source).await;
-                self.lock_observations(replica_index).has_failed_repair =
-                    repair == Err(ReplicaError::SeedsUnavailable);
+                if repair != Err(ReplicaError::SeedsUnavailable) {
+                    (self.lock_observations(replica_index).unrepaired_rounds).remove(&round.round);
+                }
                 repair?;
                 (self.append_batches(replica_index, round.round, known, Some(&batches), is_closed))
                     .await
             }
             result => {
                 let mut observed = self.lock_observations(replica_index);
-                observed.has_failed_repair &= result.is_err();
+                if result.is_ok() {
+                    observed.unrepaired_rounds.remove(&round.round);
+                }
                 observed.lacks_memory = matches!(
                     result,
                     Err(ReplicaError::Refused(Refusal::AccumulatorsFull))
