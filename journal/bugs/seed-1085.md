@@ -4,10 +4,12 @@
 
 **How it showed.** All six replicas had lost their state, so two rounds could never be repaired. The finalizer's attempts took about 20 s of CPU time for each simulated second, and the seed exceeded its limit of 120 s.
 
-**Cause.** After a failed repair, the next request has one batch instead of 256 members. But the failure was recorded only when a repair ended, and the finalizer drops the remaining repairs once a quorum is impossible. The record was also one for all rounds, so a success in another round cleared it. Both were read from the code; the trace showed only the large requests.
+**Cause.** After a failed repair, the next request has one batch instead of 256 members. But its success made the request after it large again. The round's first batches could still be repaired, so each of them cost a failed repair of 256 members at every replica.
 
-**Fix.** Each round has its own record, which is set before the repair and cleared by its success.
+**Fix.** A replica's requests stay short until its progress has passed the end of the failed one. That end is kept for each round, and is recorded before the repair, which the finalizer may drop.
 
-**Cost.** After an abandoned repair that would have succeeded, one request is short.
+**A wrong guess.** The first fix blamed only the dropped repairs and the record that all rounds shared. The seed still failed, and its trace then showed the alternation.
+
+**Cost.** After a failed or abandoned repair, up to 256 members are fed one batch at a time.
 
 **Test.** Seed 1085.

@@ -200,7 +200,7 @@ impl Quorum {
             observed
                 .progress
                 .retain(|&round, _| round >= task.next_round);
-            (observed.unrepaired_rounds).retain(|&round| round >= task.next_round);
+            (observed.unrepaired_ends).retain(|&round, _| round >= task.next_round);
             (
                 observed
                     .process
@@ -359,13 +359,15 @@ impl Quorum {
         }
         // Callers repeat a failed feed, and each attempt makes every replica open each envelope.
         // A request that will probably be refused for lack of memory is kept short too.
-        let may_fail = {
+        let (follows_failed_repair, lacks_memory) = {
             let observed = self.lock_observations(replica_index);
-            observed.unrepaired_rounds.contains(&round.round) || observed.lacks_memory
+            let unrepaired_end = observed.unrepaired_ends.get(&round.round);
+            (unrepaired_end > Some(&known.count), observed.lacks_memory)
         };
-        if may_fail {
+        if follows_failed_repair || lacks_memory {
             batches.truncate(1);
         }
+        let end = known.count + batches.iter().map(|one| one.count_members()).sum::<u32>();
         let mut batches = self
             .view_batches(replica_index, round.round, &batches)
             .await?;
@@ -374,10 +376,13 @@ impl Quorum {
         match append.await {
             Err(ReplicaError::Refused(Refusal::NeedSeeds(_))) => {
                 // A caller drops this future once the other replicas' failures have ruled out a quorum.
-                (self.lock_observations(replica_index).unrepaired_rounds).insert(round.round);
+                if !follows_failed_repair {
+                    (self.lock_observations(replica_index).unrepaired_ends)
+                        .insert(round.round, end);
+                }
                 let repair = self.repair_batches(&mut batches, source).await;
-                if repair != Err(ReplicaError::SeedsUnavailable) {
-                    (self.lock_observations(replica_index).unrepaired_rounds).remove(&round.round);
+                if !follows_failed_repair && repair != Err(ReplicaError::SeedsUnavailable) {
+                    (self.lock_observations(replica_index).unrepaired_ends).remove(&round.round);
                 }
                 repair?;
                 (self.append_batches(replica_index, round.round, known, Some(&batches), is_closed))
@@ -385,9 +390,6 @@ impl Quorum {
             }
             result => {
                 let mut observed = self.lock_observations(replica_index);
-                if result.is_ok() {
-                    observed.unrepaired_rounds.remove(&round.round);
-                }
                 observed.lacks_memory = matches!(
                     result,
                     Err(ReplicaError::Refused(Refusal::AccumulatorsFull))
