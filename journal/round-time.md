@@ -122,3 +122,103 @@ Their results waited for each other at the replicas: a release took 0.6 s at the
 
 **What that says.** The host is busy, so each process must do less. The generator takes more than half of the full-size run's CPU. Of the full-size aggregators' 35.5 ms, only 26.8 fall after the first complete upload:
 the report's interval also has the minutes in which the generator proves ahead.
+
+## One host, after that work
+
+cfa5e4ac and b01cd30a alternated on one such machine, with a new seed for each pair. Each cell has the runs in order. Every run passed, with exact sums and a receipt for every on-time phone.
+The machine's time ran out before b01cd30a's third run of the small tasks.
+
+| | cfa5e4ac | b01cd30a | Ratio of the medians | Target |
+|---|--:|--:|--:|--:|
+| Full size: server CPU per update, ms | 69.2; 59.6; 61.3 | 57.1; 53.1; 52.7 | **0.87** | 0.75 |
+| The same, from the first complete upload | 59.5; 58.3; 59.8 | 55.8; 51.9; 51.4 | **0.87** | |
+| Receipt p99, s | 1.49; 1.42; 1.52 | 1.36; 1.32; 1.31 | | |
+| Deadline to result, s | 0.49; 0.50; 0.60 | 0.58; 0.56; 0.51 | | |
+| The generator's CPU per member, ms | 89; 86; 88 | 69; 64; 64 | 0.73 | |
+| Small tasks: server CPU per update, ms | 42.6; 43.1; 42.6 | 22.5; 22.1 | 0.52 | 0.6 |
+| Receipt p99, s | 1.54; 2.20; 1.02 | 0.76; 0.75 | | |
+| The slowest result, s | 3.98; 4.14; 3.50 | 1.20; 1.19 | | |
+
+The first full-size run on a new machine pays about 9 ms for each update before any upload, probably because the host must back the resident staging memory. That also explains the 69.6 ms above.
+cfa5e4ac passed all three times here, although its generator had limited two of three runs on another such machine. So these passes alone show no gain. The margin does: 32 to 37% of the host is idle, against 18 to 21%.
+
+The next table has b01cd30a's first run of each load, seeds 70402 and 70401.
+
+| | Full size | Limit | 30 small tasks | Limit |
+|---|--:|--:|--:|--:|
+| The round, to its last result, s | 180.6 | 180.2 | 121.5 | 120.2 |
+| Server CPU per update, ms | 57.1 | 29 | 22.5 | 9 |
+| Of that: aggregators; replicas and launchers | 26.9; 26.4 | 14.4; 15.0 | 6.9; 10.2 | |
+| Stores; etcd | 1.7; 2.1 | | 2.1; 3.1 | |
+| Uploads in a commit | 36.3 | | 4.5 | |
+| Last bytes: 50%; 90%; all, s | 91.1; 150.8; 178.6 | | 51.3; 93.0; 121.1 | |
+| Verdicts: 50%; 90%; all, s | 92.0; 151.7; 178.7 | | 51.6; 93.3; 121.4 | |
+| Results: 50%; 90%; all, s | 178.9 | | 120.8; 120.8; 121.5 | |
+| Cores until 90% of the verdicts: computing; kernel; disk; idle | 59%; 10%; 0%; 32% | | 47%; 8%; 1%; 45% | |
+| Last byte to verdict: typical; slowest 1%, s | 0.83; 1.41 | | 0.33; 0.82 | |
+| Of that, certification | 0.30; 0.44 | | 0.26; 0.59 | |
+
+**What stands in the way.** The full-size target leaves 46 ms, and the median run took 53. Its aggregators fell from 27.8 to 24.9 ms, and its replicas from 28.3 to 23.5. Both are within twice their limits,
+and the upload format fixes most of what remains: [the hash and the passes over memory](ingest-kernels.md#what-stands-in-the-way), and [the AES and the curve](weighted-link-check.md#what-stands-in-the-way).
+The small tasks are 2.5 times their limit, which assumes 16 uploads in a batch and a commit. Ten uploads a second fill no such batch within the latency target.
+
+## Overload on one host
+
+The three reproductions ran at once on separate cores of such a machine, once for each build. They stop before their rounds close, so they check no sum. Their controls were not run.
+
+| Case | cfa5e4ac | b01cd30a |
+|---|---|---|
+| [Two replicas pause](bugs/short-outage-collapses-intake.md): uploads a second before; 30 to 70 s later | 255; 1 | 255; 261 |
+| [A zone stops for 60 s](bugs/zone-loss-overload-never-ends.md): the same | 134; 22 | 142; 140 |
+| [40 tasks saturate the replicas](bugs/many-tasks-defeat-admission.md): uploads a second; p99 | 118; 27.1 s | 153; 2.7 s |
+
+The saturation benchmark ran once for each build. cfa5e4ac ran two or three cases at a time, and 83751d24 all six, which made its generator lag in two. 83751d24 lacks the last changes to hedges, batch order and handshakes.
+Each cell is the share of the capacity and the p99 in seconds.
+
+| Case | cfa5e4ac, 2 times | 5 times | 83751d24, 2 times | 5 times |
+|---|---|---|---|---|
+| Link | 91%, 2.4 | 102%, 2.2 | 92%, 2.4 | 91%, 2.7 |
+| CPU | 70%, 2.5 | 58%, 4.9 | 132%, 2.4 | 72%, 1.7; invalid |
+| CPU, small uploads | | | 72%, 0.7 | 53%, 0.7 |
+| Staging | 97%, 0.2 | 100%, 0.2 | 99%, 0.7 | 100%, 0.7 |
+| Replicas | 113%, 1.0 | 100%, 3.6 | 94%, 1.6 | 91%, 4.7 |
+| Storage | 98%, 2.3 | 104%, 4.0 | 101%, 2.3 | 55%, 4.9; invalid |
+
+So five times the capacity still misses its target in all but the link and staging. [The work on admission](overload-collapse.md#what-stands-in-the-way) has the causes for the CPU and the replicas. The storage case needs a valid run, since its 55% may be a regression.
+
+## Fifty tasks without a zone
+
+These are runs [D6 and D7](zones-at-scale.md#the-result), with one seed on the same machines: 400,000 phones in 50 tasks, and a zone lost after 60 s.
+
+| | cfa5e4ac | b01cd30a | Limit |
+|---|--:|--:|--:|
+| Members | 260,255 | 284,248 | |
+| From the first upload to the last result, s | 194.7 | 183.9 | 180.3 |
+| Last bytes: 50%; 90%; all, s | 73.5; 161.2; 182.2 | 77.3; 139.6; 181.3 | |
+| Aggregators' last verdicts: 50%; 90%; all, s | 182.6; 183.1; 183.1 | 181.8; 182.8; 182.8 | |
+| Results: 50%; 90%; all, s | 186.9; 194.0; 194.7 | 183.6; 183.8; 184.0 | |
+| Uploads in a batch; in a commit | 2.3 to 3.7; 3.5 | 7.5 to 8.6; 8.0 | |
+| CPU of the surviving servers per member, ms | 28.6 | 15.7 | |
+| Of that: aggregators; replicas and launchers; stores; etcd | 13.0; 11.6; 2.8; 1.4 | 7.0; 6.6; 1.3; 0.9 | |
+| A release; a decision, at the median, s | 4.64; 0.61 | 0.22; 0.22 | |
+
+| Mean seconds from last byte to verdict | All | Certify | Wait for the commit | Add and store | Append | Watermark |
+|---|--:|--:|--:|--:|--:|--:|
+| cfa5e4ac, typical | 0.82 | 0.38 | 0.15 | 0.11 | 0.03 | 0.15 |
+| cfa5e4ac, slowest 1% | 8.39 | 6.48 | 0.57 | 0.65 | 0.18 | 0.51 |
+| b01cd30a, typical | 0.62 | 0.42 | 0.07 | 0.03 | 0.02 | 0.08 |
+| b01cd30a, slowest 1% | 2.26 | 0.65 | 0.41 | 0.36 | 0.36 | 0.49 |
+
+Each cell below has cfa5e4ac and then b01cd30a. The lost zone's machines count as idle after the loss, so the survivors were busier than these means.
+
+| Share of the cores, until 90% of the verdicts | Computing | Sending: kernel and tunnel | Disk | Taken by the host | Waiting | The busiest machine waited |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 aggregators x 8 cores | 17%; 11% | 25%; 21% | 0%; 0% | 7%; 8% | 51%; 60% | 36%; 45% |
+| 6 replicas x 8 | 27%; 21% | 17%; 11% | 1%; 0% | 7%; 5% | 48%; 63% | 28%; 34% |
+| 3 stores x 8 | 5%; 3% | 25%; 16% | 13%; 6% | 6%; 9% | 52%; 67% | 32%; 50% |
+| 3 etcd members x 4 | 11%; 7% | 19%; 15% | 2%; 1% | 8%; 7% | 60%; 70% | 34%; 50% |
+
+**Why the last were last.** At cfa5e4ac, refused phones kept the uploads going until the deadline, and the releases then queued at the replicas. At b01cd30a, the last uploads are the phones' own.
+The far aggregator had 74% of the slowest receipts, and a third of them came in the 10 s around the loss. The longest stage of a result is now adding the checkpoints, at 1.8 s, with 50 rounds reading from two stores at once.
+
+**What that says.** The machines now mostly wait. A typical receipt spends most of its time in a batch that is filling, which is what halves the batches' cost.
