@@ -80,6 +80,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [confirm-ignores-ledger-version](confirm-ignores-ledger-version.md): `onesum confirm` ran on an unmigrated deployment
 - [confirm-leaves-replica-unconfirmed](confirm-leaves-replica-unconfirmed.md): After `onesum confirm`, one replica down kept most tasks from starting
 - [confirmation-ignores-receipt](confirmation-ignores-receipt.md): Devices with lost receipts confirmed a reverted disk
+- [connection-limit-collapses-intake](connection-limit-collapses-intake.md): At the limit of connections, reconnections keep intake low (open)
 - [copied-etcd-aborts-live-round](copied-etcd-aborts-live-round.md): An aggregator on a file copy of etcd aborted the live round
 - [copied-store-displaces-original](copied-store-displaces-original.md): A copy of a store's files displaced the original
 - [copy-after-recovery](copy-after-recovery.md): A copy from just after a recovery published rounds again
