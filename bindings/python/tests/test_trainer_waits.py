@@ -50,6 +50,16 @@ def start_step(
     return start_thread(record_step)
 
 
+def is_schema_served(cluster: onesum.LocalCluster, task_name: str) -> bool:
+    """An aggregator may serve a task's earlier specs for half a second after a reshape."""
+    try:
+        for url in cluster.client.urls:
+            onesum.Client(cluster.trust_path, [url], task=task_name)._check_schema(SCHEMA)
+    except onesum.SchemaMismatchError:
+        return False
+    return True
+
+
 def test_a_trainer_of_a_named_task_starts_during_an_outage(
     cluster: onesum.LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -82,6 +92,7 @@ def test_a_trainer_names_the_idle_rounds_before_its_schema(
     )
     client.fetch_open_round()
     assert cluster.client.reshape_task("idle", SCHEMA).first_round_number == 9
+    wait_until(lambda: is_schema_served(cluster, "idle"))
     with pytest.raises(onesum.LineageError, match="`onesum close` for rounds 1 to 8"):
         start_step(client, tmp_path).result(60)
     for _ in range(8):

@@ -314,7 +314,11 @@ async fn certificate_that_every_store_has_lost_gets_a_final_error() {
 
     let base_path = service.cluster.get_trust().build_base_path().unwrap();
     let path = base_path + &build_outcome_path(RoundNumber(1));
-    let reply = service.fetch_text(&path).await;
+    // The reply is not final while a store is slow to list its files.
+    let reply = onesum_testing::wait_for_value(async || {
+        Some(service.fetch_text(&path).await).filter(|reply| !reply.contains("\"unavailable\""))
+    })
+    .await;
     assert!(reply.contains("outcome_lost"), "{reply}");
 }
 
