@@ -4,12 +4,15 @@ use onesum_protocol::api::{ErrorCode, RefusalReason};
 use onesum_quorum::Quorum;
 pub(crate) use onesum_state::metered::register;
 use prometheus::core::{Collector, Desc};
-use prometheus::proto::MetricFamily;
+use prometheus::process_collector::ProcessCollector;
+use prometheus::proto::{Counter, MetricFamily};
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
 };
+use rustix::time::{ClockId, clock_gettime};
 use strum::VariantArray;
 
+const CPU_METRIC_NAME: &str = "process_cpu_seconds_total";
 const LATENCY_BUCKETS_SECONDS: [f64; 12] = [
     0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 60.0,
 ];
@@ -165,12 +168,30 @@ impl Metrics {
     }
 }
 
+/// The usual `process_` metrics. `ProcessCollector` alone truncates the CPU time to whole seconds.
+struct ProcessMetrics(ProcessCollector);
+
+impl Collector for ProcessMetrics {
+    fn desc(&self) -> Vec<&Desc> {
+        self.0.desc()
+    }
+
+    fn collect(&self) -> Vec<MetricFamily> {
+        let time = clock_gettime(ClockId::ProcessCPUTime);
+        let mut counter = Counter::default();
+        counter.set_value(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);
+        let mut families = self.0.collect();
+        (families.iter_mut())
+            .filter(|family| family.name() == CPU_METRIC_NAME)
+            .flat_map(MetricFamily::mut_metric)
+            .for_each(|metric| metric.set_counter(counter.clone()));
+        families
+    }
+}
+
 pub(crate) fn register_process_metrics(registry: &Registry) {
-    #[cfg(target_os = "linux")]
     registry
-        .register(Box::new(
-            prometheus::process_collector::ProcessCollector::for_self(),
-        ))
+        .register(Box::new(ProcessMetrics(ProcessCollector::for_self())))
         .expect("the registry has no process metrics");
 }
 
@@ -193,4 +214,25 @@ pub(crate) fn encode_families(mut families: Vec<MetricFamily>) -> String {
     TextEncoder::new()
         .encode_to_string(&families)
         .expect("every family has a name and a sample")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cpu_time_grows_between_two_scrapes() {
+        let registry = Registry::new();
+        register_process_metrics(&registry);
+        let scrape_seconds = || {
+            let mut families = registry.gather().into_iter();
+            let family = families.find(|family| family.name() == CPU_METRIC_NAME);
+            family.unwrap().get_metric()[0].get_counter().get_value()
+        };
+        let samples = [(); 3].map(|()| scrape_seconds());
+        assert!(
+            samples.is_sorted_by(|earlier, later| earlier < later),
+            "{samples:?}"
+        );
+    }
 }
