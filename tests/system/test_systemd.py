@@ -1,13 +1,26 @@
 """Nodes run as the users of deploy/systemd, while the operator's commands run as root."""
 
+import contextlib
 import os
+import select
 import shutil
+import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 
-from deployment import BINARY, DIMENSION, FIRST_RECOVERED_ROUND, REPOSITORY, Deployment, wait_until
+from deployment import (
+    BINARY,
+    DIMENSION,
+    FIRST_RECOVERED_ROUND,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Deployment,
+    wait_until,
+)
 
 
 class SystemdDeployment(Deployment):
@@ -101,6 +114,29 @@ def test_etcd_works_after_recover_as_root(create_deployment, has_trigger):
     update = np.ones(DIMENSION, np.int32)
     deployment.submit_updates(deployment.enroll_devices(1), [update], FIRST_RECOVERED_ROUND)
     deployment.wait_until_healthy()
+
+
+def test_recover_starts_the_etcd_members_that_were_still_exiting(create_deployment):
+    """A killed member holds its port until its last write has returned. Listeners stand in for those members."""
+    deployment = create_deployment(backend="cluster", deployment_type=SystemdDeployment)
+    deployment.start_service().stop_nodes()
+    listeners = []
+    for name in deployment.list_names("etcd"):
+        url = urlsplit(deployment.get_url(name))
+
+        def create_listener(address=(url.hostname, url.port)):
+            with contextlib.suppress(OSError):
+                return socket.create_server(address)
+
+        listeners.append(wait_until(create_listener, f"{name} has exited"))
+    with ThreadPoolExecutor(1) as pool:
+        recovery = pool.submit(deployment.run, "recover", deployment.directory, "--force")
+        # The command connects only after it has checked the ports.
+        assert select.select(listeners, [], [], TIMEOUT_SECONDS)[0]
+        for listener in listeners:
+            listener.close()
+        recovery.result()
+    deployment.assert_recovered()
 
 
 def test_a_command_as_root_leaves_replaced_files_readable_by_their_nodes(create_deployment):

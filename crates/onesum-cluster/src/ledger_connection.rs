@@ -46,10 +46,8 @@ impl Deployment {
         program: &Path,
     ) -> Result<LedgerConnection, ClusterError> {
         let (access, _key_file) = self.configure_access()?;
-        let members = match self.spec.topology.has_separate_hosts() {
-            true => Vec::new(),
-            false => self.start_stopped_nodes(program, Role::Etcd)?,
-        };
+        let mut members = Vec::new();
+        self.start_stopped_nodes(program, Role::Etcd, &mut members)?;
         let deadline = Instant::now() + ETCD_TIMEOUT;
         let ledger = access.open_ledger().await?;
         while matches!(access.ledger, LedgerConfig::Etcd { .. })
@@ -64,6 +62,8 @@ impl Deployment {
             if Instant::now() >= deadline {
                 return Err(ClusterError::EtcdUnavailable(cause));
             }
+            // A member that was still exiting held its ports at the previous attempt.
+            self.start_stopped_nodes(program, Role::Etcd, &mut members)?;
             sleep(POLL_INTERVAL).await;
         }
         Ok(LedgerConnection {
@@ -155,17 +155,24 @@ impl Deployment {
         write_file().map_err(files::map_io_error("create", KEY_FILE_NAME.as_ref()))
     }
 
-    /// Starts the nodes of `role` that are not running, and returns their names. Dropping them kills them.
+    /// On one host, starts the nodes of `role` that are neither running nor in `started`, and adds them there by name.
+    /// Dropping them kills them.
     pub(crate) fn start_stopped_nodes(
         &self,
         program: &Path,
         role: Role,
-    ) -> Result<Vec<(String, NodeProcess)>, ClusterError> {
-        let nodes = manifest::read_manifest(&self.directory)?.into_iter();
-        nodes
-            .filter(|node| node.role == role && ports::check_ports(node).is_ok())
-            .map(|node| Ok((node.name.clone(), self.start_node(program, &node)?)))
-            .collect()
+        started: &mut Vec<(String, NodeProcess)>,
+    ) -> Result<(), ClusterError> {
+        if self.spec.topology.has_separate_hosts() {
+            return Ok(());
+        }
+        for node in manifest::read_manifest(&self.directory)? {
+            let is_started = started.iter().any(|(name, _)| *name == node.name);
+            if node.role == role && !is_started && ports::check_ports(&node).is_ok() {
+                started.push((node.name.clone(), self.start_node(program, &node)?));
+            }
+        }
+        Ok(())
     }
 
     /// Starts `node` as the owner of its directory.

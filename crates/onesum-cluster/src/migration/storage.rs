@@ -84,7 +84,8 @@ impl Deployment {
         if self.spec.topology.has_separate_hosts() {
             return Ok(Vec::new());
         }
-        let stores = self.start_stopped_nodes(program, Role::Store)?;
+        let mut stores = Vec::new();
+        self.start_stopped_nodes(program, Role::Store, &mut stores)?;
         let nodes = manifest::read_manifest(&self.directory)?;
         let wait_for_stores = async {
             for (name, process) in &stores {
