@@ -1,4 +1,4 @@
-# A hostile aggregator with one credential adds an offset that verifies (open)
+# A hostile aggregator with one credential adds an offset that verifies (fixed later)
 
 **Found** by a model's review of the cryptography, against four real replicas.
 
@@ -19,3 +19,5 @@ So a fix needs new evidence for each member, which ties a short vector to its co
 | A succinct proof against the commitment | It would work, but is a new proof system for 2,000,000 values, with a verifier inside 64 MB. Not built. |
 
 **Test.** `no_sum_verifies_with_a_member_that_the_aggregator_did_not_validate`, an expected failure.
+
+**Later.** Release 0.5.0 ended this with a [public proof](../public-norm-proof.md) that the replicas verify before each receipt.

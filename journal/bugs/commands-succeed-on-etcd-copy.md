@@ -1,4 +1,4 @@
-# `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (open)
+# `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (fixed later)
 
 **Found by.** A model-run test of [the check of the ledger](commands-succeed-on-unadopted-ledger.md). That entry has the fix for a copy whose open round has since got an outcome.
 
@@ -9,3 +9,5 @@
 **Not tried.** A contest, as an aggregator holds at new endpoints.
 
 **Test.** `reproductions/recovery/commands-succeed-on-etcd-copy.py`, an expected failure. Its control is the fixed case.
+
+**Later.** The [cluster map](../cluster-map.md) ended this. The test is `test_no_command_works_on_a_file_copy_of_etcd`.

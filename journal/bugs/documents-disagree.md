@@ -44,3 +44,28 @@ These are documented, but have no known issue and no test that is expected to fa
 - A round in a gap ends with the owners' signed epoch instead of an outcome certificate.
 
 Outages and a missing model lengthen a round by design, and nothing has run on a phone.
+
+## After 0.5.0
+
+A model's list of the promises of 0.5.0 found 19 more contradictions, and 14 files here whose titles said "(open)". Eleven of those had been fixed, and now say where.
+
+| Subject | What holds |
+|---|---|
+| Two of six replicas | They may be lost, but only one may be hostile. |
+| A lost task's receipts | They get a gap, which is a public abort. |
+| "Never reissued" | The README states the exception beside the promise: replicas that are reverted with their memory. |
+| The members' commitments | See [the audit's entry](audit-cannot-add-commitments.md). |
+| The trusted component | Each of four or six replicas has the 64 MB, and none sees model-sized data. This is a decision, since one process would be a single point of loss and of trust. |
+| A round every three minutes | A round under its floor is extended, and one without a model waits. Both are decisions. |
+| Surviving a zone | Six replicas in three zones, or four in four. |
+| Isolation of tasks | Each task has a fair share, but busy tasks lengthen every task's commit interval. |
+| One device's weight | It scales the mean by 0.70 to 1.73. |
+| Options of `task create` and `task reshape` | The reference shows the defaults of `init`. Both commands' help now says which apply. |
+| Faulty releases | All up to 0.5.0. |
+| `revoke-node` | Load balancers refuse a revoked server certificate only after a rotation of the authority. |
+| `remaining_ms` | A reached target or an operator can end a round sooner. |
+| An update after `invalid_upload` | It is used up. |
+| Memory to prepare an upload | The measured figure now stands once. |
+| 6.1 MB of floats | That is for equal weights and 40,000 members. |
+| Who can read updates | Two replicas, once they have the uploads. |
+| Exit codes | The reference of commands links to the one list. |

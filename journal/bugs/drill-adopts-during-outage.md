@@ -1,4 +1,4 @@
-# A drill on the live replicas takes over during an outage (open)
+# A drill on the live replicas takes over during an outage (fixed later)
 
 **Found by.** A reading of the code, and then the test below.
 
@@ -20,3 +20,5 @@ its own `restore`, and loses its open round if the drill's aggregators ran.
 | Put the ledger's endpoints in the mark, and refuse while that ledger answers and covers the watermarks | This would work while the live etcd is up and the drill can reach it. It needs a new version of the mark, and does not cover a power loss or SQLite on another host. It is the one to try next. |
 
 **Test.** `a_drill_on_the_live_replicas_is_refused_while_every_aggregator_is_down` in the aggregator's `tests/known_issues.rs`, an expected failure.
+
+**Later.** With the [cluster map](../cluster-map.md), `restore` adopts nothing, and only `onesum activate` does. The test is `test_a_restore_that_names_the_live_replicas_takes_nothing_over`.

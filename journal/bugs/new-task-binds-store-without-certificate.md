@@ -1,4 +1,4 @@
-# A new task binds an earlier release's store that has no certificate of round 1 (open)
+# A new task binds an earlier release's store that has no certificate of round 1 (fixed later)
 
 **Found by.** The author of [the fix for other such stores](new-task-binds-bucket-of-earlier-release.md), and then a model-run test on real processes.
 
@@ -9,3 +9,5 @@
 **Rejected.** Listing all certificates can exceed a check's timeout, and a task in its first round has none.
 
 **Test.** `reproductions/recovery/new-task-binds-store-without-certificate.py`, an expected failure.
+
+**Later.** The [cluster map](../cluster-map.md) ended this. The test is `test_the_disks_of_an_earlier_release_keep_their_checkpoints`.

@@ -1,4 +1,4 @@
-# One replica's secrets expose all later updates, and no certificate can be revoked (open)
+# One replica's secrets expose all later updates, and no certificate can be revoked (fixed later)
 
 **Found** by a model's review of the cryptography, and a reading of the documents.
 
@@ -16,3 +16,5 @@ No default or check helps, because reading a state or a platform secret is no ev
 that signs it. A short validity needs renewals, and stops a healthy task that misses one. Neither was built. A stolen aggregator certificate can abort rounds and delete blobs, but alone reads no update.
 
 **Test.** `the_secrets_of_one_replica_give_no_round_key` and `reproductions/service/removed-aggregator-keeps-access.py`, both expected failures.
+
+**Later.** Release 0.5.0 ended both. Each replica has its own ratchet and lacks one seed of every upload (`state_of_one_replica_has_no_ratchet_link_of_another`), and `onesum revoke-node` revokes a certificate (`tests/system/test_node_certificates.py`).

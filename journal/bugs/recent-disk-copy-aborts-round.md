@@ -1,4 +1,4 @@
-# Stores on recent copies of their disks get the open round aborted (open)
+# Stores on recent copies of their disks get the open round aborted (fixed later)
 
 **Found by.** The author of [the fix for earlier copies](remove-store-trusts-outdated-disk.md), and then a model-run test on real processes.
 
@@ -9,3 +9,5 @@
 **Not tried.** Requiring `onesum abort` for every absent checkpoint, which brings back [the wait behind a lost one](lost-checkpoint-blocks-rounds.md).
 
 **Test.** `reproductions/recovery/recent-disk-copy-aborts-round.py`, an expected failure.
+
+**Later.** Such a round now waits for its checkpoints, or for `onesum abort`. The test is `test_a_round_waits_while_the_stores_run_on_recent_copies_of_their_disks`.

@@ -1,4 +1,4 @@
-# A recovery loses the last certificate if no stopped replica can start (open)
+# A recovery loses the last certificate if no stopped replica can start (fixed later)
 
 **Found by.** A reading of [the fix for that loss](forced-recovery-erases-last-certificate.md), and then a model-run test on real processes.
 
@@ -9,3 +9,5 @@
 **Failed attempt.** The first version failed if it could not execute a replica, which [blocked other recoveries](recover-fails-on-stopped-replicas.md).
 
 **Test.** `reproductions/recovery/recovery-omits-unstartable-replicas.py`, an expected failure.
+
+**Later.** `recover` now fails unless each replica answers or is declared lost. The test is `test_a_recovery_keeps_the_certificate_that_only_stopped_replicas_have`.

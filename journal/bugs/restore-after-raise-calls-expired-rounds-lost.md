@@ -1,4 +1,4 @@
-# After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (open)
+# After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (fixed later)
 
 **Found by** a model-run test of the core.
 
@@ -11,3 +11,5 @@ That ends when they expire by the new value. No retained result is lost.
 Taking the first stored result as the boundary needs no format, but would call rounds expired that the stores have really lost.
 
 **Test.** `a_deleted_result_stays_expired_after_a_raise_and_the_loss_of_the_ledger` in the aggregator's `tests/retention.rs`, an expected failure.
+
+**Later.** The test above now passes, and is no longer an expected failure.

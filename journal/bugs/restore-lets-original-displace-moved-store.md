@@ -1,4 +1,4 @@
-# After the loss of the ledger, the outdated original displaces a moved store (open)
+# After the loss of the ledger, the outdated original displaces a moved store (fixed later)
 
 **Found by.** A model-run test of [the fix for moved stores](moved-store-and-original-are-both-ready.md).
 
@@ -10,3 +10,5 @@ Before that fix both nodes were ready, and the correct one served the results.
 **Not tried.** Refusing a store at a new location if its binding names a replaced ledger.
 
 **Test.** `reproductions/recovery/restore-lets-original-displace-moved-store.py`, an expected failure.
+
+**Later.** The [cluster map](../cluster-map.md) ended this. The test is `test_an_aggregator_on_the_outdated_disks_of_moved_stores_is_unready`.

@@ -1,4 +1,4 @@
-# A store that once had a second name is refused after the replacement of its disk (open)
+# A store that once had a second name is refused after the replacement of its disk (fixed later)
 
 **Found by.** A model-run test of [the fix for moved stores](moved-store-and-original-are-both-ready.md), which caused it.
 
@@ -9,3 +9,5 @@
 **Not tried.** Binding an empty store at any recorded location, which would let an emptied original displace its copy.
 
 **Test.** `reproductions/recovery/store-moved-back-cannot-be-replaced.py`, an expected failure.
+
+**Later.** The [cluster map](../cluster-map.md) replaced the recorded locations, and the scenario is in `tests/system/test_store_changes.py`.
