@@ -109,10 +109,18 @@ class Deployment:
     directory_name = "task"
 
     def __init__(
-        self, *init_options, backend="local", hosts=None, source=None, port_offset=0, schema=None
+        self,
+        *init_options,
+        backend="local",
+        hosts=None,
+        source=None,
+        port_offset=0,
+        schema=None,
+        default_model_options=("--no-models",),
     ):
         """`hosts` is the text of a hosts.toml. With `source`, the deployment gets that one's keys and
-        configs without its data, and its ports move by `port_offset`."""
+        configs without its data, and its ports move by `port_offset`. `default_model_options` apply
+        unless there is a schema or `init_options` choose, since most tests run no trainer."""
         self.root = Path(tempfile.mkdtemp(prefix="onesum-"))
         self.directory, self.backup = self.root / self.directory_name, self.root / "backup"
         self.backend = "cluster" if hosts else backend
@@ -132,6 +140,8 @@ class Deployment:
                 del defaults["--dimension"]
                 defaults["--schema"] = self.root / "schema.json"
                 defaults["--schema"].write_text(schema.to_json())
+            elif not {"--models", "--no-models"} & set(init_options):
+                shape += default_model_options
             shape += [
                 f"{key}={value}" for key, value in defaults.items() if key not in init_options
             ]

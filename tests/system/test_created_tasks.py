@@ -17,7 +17,7 @@ class CreatedTaskDeployment(Deployment):
 
     def start_service(self):
         super().start_service()
-        self.run("task", "create", self.directory, TASK, "--dimension", DIMENSION)
+        self.run("task", "create", self.directory, TASK, "--dimension", DIMENSION, "--no-models")
         return self
 
     def create_client(self):

@@ -9,7 +9,14 @@ def test_a_forced_recovery_succeeds_while_the_log_keeps_deciding(create_deployme
     for index in range(3):
         name = f"task-{index}"
         deployment.run(
-            "task", "create", deployment.directory, name, "--dimension", DIMENSION, *options
+            "task",
+            "create",
+            deployment.directory,
+            name,
+            "--dimension",
+            DIMENSION,
+            "--no-models",
+            *options,
         )
     for _ in range(4):
         # The tasks have outcomes by then.

@@ -98,7 +98,7 @@ def test_a_round_outlasts_the_other_routine_jobs(create_deployment):
     with deployment.count_commands("remove an aggregator", other_step_count=2):
         deployment.run_change("remove-aggregator", "aggregator-3")
     with deployment.count_commands("create a task"):
-        deployment.run_change("task create", "german", "--dimension", DIMENSION)
+        deployment.run_change("task create", "german", "--dimension", DIMENSION, "--no-models")
 
     # The other steps also stop the host, and drop its etcd member's old URL.
     deployment.stop_host(deployment.root / "h2")

@@ -81,20 +81,6 @@ def test_a_sum_reveals_no_single_update(create_deployment, has_trigger):
 
 
 @pytest.mark.known_issue(
-    "A task without a schema binds no model, so a server can give one device a model that reveals its data.",
-    "Pass `--models` to `init`.",
-)
-def test_an_update_without_a_model_is_refused(create_deployment, has_trigger):
-    deployment = create_deployment(*([] if has_trigger else ["--models"])).start_service()
-    try:
-        deployment.submit_updates(deployment.enroll_devices(1), [UPDATE], 1)
-    except onesum.OnesumError as error:
-        assert "model" in str(error)
-    else:
-        raise PromiseViolation("an update without a model got a receipt")
-
-
-@pytest.mark.known_issue(
     "Exact sums of two rounds reveal a weight, metric or tensor that a device sends in both.",
     "Use equal weights, or noise.",
 )

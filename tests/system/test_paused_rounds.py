@@ -81,7 +81,9 @@ def test_a_round_pauses_while_two_stores_have_no_room_for_a_commit(create_deploy
         shutil.copytree(original, disk, dirs_exist_ok=True)
         shutil.rmtree(original)
     deployment.start_service()
-    deployment.run("task", "create", deployment.directory, TASK, "--dimension", LARGE_DIMENSION)
+    deployment.run(
+        "task", "create", deployment.directory, TASK, "--dimension", LARGE_DIMENSION, "--no-models"
+    )
     # Only aggregator-0 gets uploads.
     client = onesum.Client(
         deployment.trust_path, deployment.urls[:1], retry_timeout=TIMEOUT_SECONDS

@@ -116,7 +116,7 @@ def deployment(request, create_deployment):
         deployment.run_task_command("retire", "german")
         wait_until(lambda: deployment.fetch_entry()["state"] == "ended", "the task has ended")
     # The name is free once the log has deleted the ended task.
-    arguments = "create", "german", *format_options(FIRST_SPEC)
+    arguments = "create", "german", *format_options(FIRST_SPEC), "--no-models"
     wait_until(
         lambda: "has this name" not in deployment.run_task_command(*arguments, exit_code=None),
         "the name is free",
@@ -212,7 +212,9 @@ def test_a_check_in_plans_with_the_upload_size_of_its_round(create_deployment, d
     options = "--memory-budget-mib", 2048
     deployment = create_deployment(*options, deployment_type=TaskDeployment).start_service()
     deployment.task, options = "german", ["--max-clients=2000", "--round-seconds=600"]
-    deployment.run_task_command("create", "german", "--dimension", dimensions[0], *options)
+    deployment.run_task_command(
+        "create", "german", "--no-models", "--dimension", dimensions[0], *options
+    )
     devices = deployment.enroll_devices(2)
     client = deployment.create_client()
     upload = client.prepare_upload(devices[0], [0] * dimensions[0], client.fetch_open_round())

@@ -19,7 +19,9 @@ def start_deployment(create_deployment, *options):
 
 def create_task(deployment, name, dimension=DIMENSION):
     """Returns whether the memory budget holds the task."""
-    output = deployment.run_task_command("create", name, "--dimension", dimension, exit_code=None)
+    output = deployment.run_task_command(
+        "create", name, "--dimension", dimension, "--no-models", exit_code=None
+    )
     assert "Created" in output or SHORTAGE in output
     return "Created" in output
 

@@ -101,7 +101,9 @@ def test_a_repeated_submit_gets_its_receipt_after_a_reshape_and_a_retirement(
 
 def test_a_submit_to_a_named_round_outlasts_an_outage_of_its_task_s_lookup(create_deployment):
     deployment = create_deployment("--memory-budget-mib", 1024).start_service()
-    deployment.run("task", "create", deployment.directory, "german", "--dimension", DIMENSION)
+    deployment.run(
+        "task", "create", deployment.directory, "german", "--dimension", DIMENSION, "--no-models"
+    )
     update_path = deployment.root / "update.npy"
     np.save(update_path, np.arange(DIMENSION, dtype=np.int32))
     submit = build_submit_arguments(deployment, update_path)
@@ -116,7 +118,9 @@ def test_a_submit_to_a_named_round_outlasts_an_outage_of_its_task_s_lookup(creat
 
 def test_a_python_client_from_an_outage_is_pickled_and_submits_to_a_named_round(create_deployment):
     deployment = create_deployment("--memory-budget-mib", 1024).start_service()
-    deployment.run("task", "create", deployment.directory, "german", "--dimension", DIMENSION)
+    deployment.run(
+        "task", "create", deployment.directory, "german", "--dimension", DIMENSION, "--no-models"
+    )
     [device] = deployment.enroll_devices(1)
     task_id = deployment.create_client().for_task("german").trust.task_id
     deployment.stop_nodes("aggregator")

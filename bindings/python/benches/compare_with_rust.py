@@ -122,7 +122,9 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=100)
     arguments = parser.parse_args()
     for dimension in arguments.dimensions:
-        with onesum.LocalCluster(dimension, round_seconds=ROUND_SECONDS) as cluster:
+        with onesum.LocalCluster(
+            dimension, round_seconds=ROUND_SECONDS, has_models=False
+        ) as cluster:
             compare_clients(cluster, arguments.repeats)
 
 

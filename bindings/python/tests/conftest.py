@@ -33,7 +33,7 @@ def serialize_ast_parsing(monkeypatch: pytest.MonkeyPatch) -> None:
 
 @pytest.fixture(scope="session")
 def cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
         yield cluster
 
 

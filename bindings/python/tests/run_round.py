@@ -7,7 +7,7 @@ import numpy as np
 import onesum
 
 updates = np.random.default_rng(0).integers(-(2**31), 2**31, (onesum.MIN_MEMBER_COUNT, 100))
-with onesum.LocalCluster(updates.shape[1], round_seconds=3_600) as cluster:
+with onesum.LocalCluster(updates.shape[1], round_seconds=3_600, has_models=False) as cluster:
     with ThreadPoolExecutor(32) as executor:
         devices = cluster.enroll_devices(len(updates))
         receipts = list(executor.map(cluster.client.submit, devices, updates))

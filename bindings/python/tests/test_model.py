@@ -20,7 +20,7 @@ UPDATE = np.arange(DIMENSION)
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, has_models=True) as cluster:
+    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS) as cluster:
         yield cluster
 
 

@@ -122,7 +122,7 @@ def test_a_child_that_is_forked_during_a_name_lookup_resolves_names(
 @pytest.mark.usefixtures("cluster")
 def test_a_forked_child_starts_its_own_cluster() -> None:
     def run_child() -> None:
-        with onesum.LocalCluster(DIMENSION, aggregator_count=1) as cluster:
+        with onesum.LocalCluster(DIMENSION, aggregator_count=1, has_models=False) as cluster:
             cluster.client.fetch_open_round()
 
     child = multiprocessing.get_context("fork").Process(target=run_child)
@@ -133,7 +133,9 @@ def test_a_forked_child_starts_its_own_cluster() -> None:
 
 
 def test_a_receipt_survives_the_loss_of_every_aggregator() -> None:
-    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, aggregator_count=2) as cluster:
+    with onesum.LocalCluster(
+        DIMENSION, round_seconds=ROUND_SECONDS, aggregator_count=2, has_models=False
+    ) as cluster:
         (device,) = cluster.enroll_devices(1)
         receipt = cluster.client.submit(device, UPDATE)
         for name in cluster.node_names[:2]:
@@ -151,7 +153,7 @@ def test_a_receipt_survives_the_loss_of_every_aggregator() -> None:
 
 
 def test_rounds_close_at_their_deadline() -> None:
-    with onesum.LocalCluster(1, round_seconds=1) as cluster:
+    with onesum.LocalCluster(1, round_seconds=1, has_models=False) as cluster:
         assert cluster.client.fetch_result(2).abort_reason == "too_few_members"
 
 

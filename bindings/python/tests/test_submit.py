@@ -151,7 +151,7 @@ def test_an_array_that_another_thread_writes_does_not_abort_the_round() -> None:
         while not is_finished.wait(0.0001):
             update[1:] += 1
 
-    with onesum.LocalCluster(update.size, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(update.size, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
         devices = cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)
         threading.Thread(target=write_array).start()
         try:
@@ -177,7 +177,7 @@ def test_a_device_enrols_a_key_that_it_keeps(cluster: onesum.LocalCluster, tmp_p
 def test_another_deployment_is_not_trusted(
     cluster: onesum.LocalCluster, client: onesum.Client, device: onesum.Device
 ) -> None:
-    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS) as other:
+    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, has_models=False) as other:
         with pytest.raises(onesum.CredentialError):
             other.client.submit(device, UPDATE)
         with pytest.raises(onesum.RefusedError):
@@ -191,7 +191,12 @@ def test_another_deployment_is_not_trusted(
 
 def test_the_task_limits_selection_and_value_bits() -> None:
     with onesum.LocalCluster(
-        DIMENSION, round_seconds=ROUND_SECONDS, selection_rate=0.5, value_bits=8, tls=True
+        DIMENSION,
+        round_seconds=ROUND_SECONDS,
+        selection_rate=0.5,
+        value_bits=8,
+        tls=True,
+        has_models=False,
     ) as cluster:
         client, open_round = cluster.client, cluster.client.fetch_open_round()
         assert client.urls[0].startswith("https://")

@@ -29,7 +29,7 @@ TIMEOUT_SECONDS = 120
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(2, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(2, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
         yield cluster
 
 
@@ -67,7 +67,7 @@ def test_a_delegate_creates_lists_and_retires_a_task(cluster: onesum.LocalCluste
         connect_phone(cluster, "default").create_task("it", 3)
     with pytest.raises(TypeError, match="width is not an option"):
         cluster.create_task("it", 3, width=8)
-    created = cluster.create_task("it", 3, value_bits=8)
+    created = cluster.create_task("it", 3, value_bits=8, has_models=False)
     client, (device,) = connect_phone(cluster, "it"), cluster.enroll_devices(1)
     assert pickle.loads(pickle.dumps(client)).trust == client.trust == created.trust
     trust = pickle.loads(pickle.dumps(client.trust))
@@ -167,7 +167,7 @@ def test_a_vocabulary_grows_during_training(cluster: onesum.LocalCluster, tmp_pa
 def test_a_client_follows_new_keys_and_a_new_replica(
     cluster: onesum.LocalCluster, tmp_path: Path
 ) -> None:
-    cluster.create_task("fr", 2)
+    cluster.create_task("fr", 2, has_models=False)
     client, (device,) = connect_phone(cluster, "fr"), cluster.enroll_devices(1)
     first_trust = cluster.trust_path.read_text()
     earlier_receipt = client.submit(device, [1, 2])
@@ -231,7 +231,7 @@ def test_a_device_enrols_with_the_enrolment_server(tmp_path: Path) -> None:
 def test_a_created_task_s_client_is_unpickled_without_a_request(
     cluster: onesum.LocalCluster,
 ) -> None:
-    cluster.create_task("pickled", 3)
+    cluster.create_task("pickled", 3, has_models=False)
     client = connect_phone(cluster, "pickled")
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))

@@ -18,7 +18,7 @@ from onesum._published_files import PublishedFiles
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(2, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(2, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
         yield cluster
 
 

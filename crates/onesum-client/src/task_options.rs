@@ -22,7 +22,7 @@ pub struct TaskOptions {
     pub selection_rate: Option<f64>,
     /// It sets `dimension`, `value_bits` and `norm_bound`, and may set `min_member_count`.
     pub schema: Option<Schema>,
-    /// By default, a new task has models if it has a schema or `trainer_keys`.
+    /// By default, a new task has models.
     pub has_models: Option<bool>,
     /// By default, a task with models has the trust file's.
     pub trainer_keys: Option<Vec<PublicKey>>,
@@ -43,8 +43,7 @@ impl TaskOptions {
         let defaults = TaskSpec {
             name: name.to_owned(),
             version: 1,
-            trainer_keys: (self.schema.as_ref())
-                .map_or_else(Vec::new, |_| default_trainers.to_vec()),
+            trainer_keys: default_trainers.to_vec(),
             dimension: 2_000_000,
             value_bits: 32,
             norm_bound: None,

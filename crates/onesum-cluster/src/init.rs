@@ -57,7 +57,7 @@ pub struct InitOptions {
     pub schema_digest: Option<Digest>,
     /// That schema, as [`Trust::schema`] holds it.
     pub schema_json: Option<String>,
-    /// Whether the trainer assigns every round a model. The default is whether there is a schema.
+    /// Whether the trainer assigns every round a model. By default it does.
     pub has_models: Option<bool>,
     /// The length of a round.
     pub round_seconds: u32,
@@ -390,7 +390,7 @@ fn convert_selection_rate(rate: f64) -> Result<u32, ClusterError> {
 }
 
 fn resolve_has_models(options: &InitOptions) -> bool {
-    (options.has_models).unwrap_or(options.schema_digest.is_some())
+    options.has_models.unwrap_or(true)
 }
 
 fn choose_aggregator_settings(

@@ -499,6 +499,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
     let options = InitOptions {
         dimension: 101,
         round_seconds: 3600,
+        has_models: Some(false),
         ..InitOptions::default()
     };
     let mut cluster =

@@ -53,6 +53,7 @@ impl Deployment {
             // A throttled node would spend most of its first round on page faults.
             staging_resident_bytes: is_throttled.then_some(settings.staging_memory_bytes),
             staging_spill_bytes: Some(0),
+            has_models: Some(false),
             ..InitOptions::default()
         };
         let mut link = SlowLink::new(settings.link_bytes_per_second);

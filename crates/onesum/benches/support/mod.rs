@@ -23,7 +23,7 @@ impl Installation {
             ports: PortReservation::acquire()?,
         };
         installation.run_command(&format!(
-            "init . --tls --aggregators 1 --round-seconds 3600 --base-port {} {options}",
+            "init . --tls --no-models --aggregators 1 --round-seconds 3600 --base-port {} {options}",
             installation.ports.get_base_port()
         ))?;
         Ok(installation)

@@ -138,7 +138,7 @@ pub struct PolicyArguments {
 /// Whether the task has models. `onesum migrate` takes these too.
 #[derive(clap::Args)]
 pub struct ModelArguments {
-    /// Each round waits until the trainer assigns its model [default of init: with --schema]
+    /// Each round waits until the trainer assigns its model [default for a new task]
     #[arg(long, conflicts_with = "no_models")]
     models: bool,
     /// No round has a model, so a server could tailor what one device trains on

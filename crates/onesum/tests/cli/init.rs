@@ -208,7 +208,7 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
 
 #[test]
 fn a_memory_budget_that_limits_rounds_or_exceeds_the_host_gives_a_warning() {
-    for (budget_mib, expected_message) in [(577, "holds rounds of"), (999_999_999, "but the host")]
+    for (budget_mib, expected_message) in [(726, "holds rounds of"), (999_999_999, "but the host")]
     {
         let workspace = Workspace::new();
         workspace.expect_failure(

@@ -26,6 +26,7 @@ const NGINX_CONFIG: &str = include_str!("../../../../deploy/nginx.conf");
 fn build_options(dimension: u32) -> InitOptions {
     InitOptions {
         dimension,
+        has_models: Some(false),
         ..InitOptions::default()
     }
 }
@@ -93,6 +94,7 @@ async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
     let options = InitOptions {
         dimension: 2,
         round_seconds: 3600,
+        has_models: Some(false),
         ..InitOptions::default()
     };
     let BalancedCluster {

@@ -19,6 +19,7 @@ fn build_options(backend: Backend) -> InitOptions {
         dimension: 100,
         aggregator_count: 1,
         backend,
+        has_models: Some(false),
         ..InitOptions::default()
     }
 }

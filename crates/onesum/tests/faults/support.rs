@@ -115,6 +115,7 @@ impl Deployment {
         let options = InitOptions {
             dimension: 30,
             round_seconds,
+            has_models: Some(false),
             ..InitOptions::default()
         };
         let directory = workspace.directory.path().join("cluster");

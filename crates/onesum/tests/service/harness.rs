@@ -36,6 +36,7 @@ pub fn build_options(backend: Backend) -> InitOptions {
         dimension: 101,
         round_seconds: 3600,
         backend,
+        has_models: Some(false),
         ..InitOptions::default()
     }
 }

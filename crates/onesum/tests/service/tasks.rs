@@ -13,12 +13,13 @@ use crate::harness::{
     AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, apply_timeout, build_options, empty_directory,
 };
 use crate::phones::{Cohort, prepare_phones};
-use crate::support::{TIMEOUT, build_http_client};
+use crate::support::{TIMEOUT, build_http_client, select_model_option};
 
 impl Service {
     /// Runs `onesum task create`, and returns a client of the task.
     pub async fn create_task(&self, name: &str, options: &str) -> Client {
-        (self.workspace).expect_success(&format!("task create task {name} {options}"));
+        let models = select_model_option(options);
+        (self.workspace).expect_success(&format!("task create task {name} {models} {options}"));
         self.connect_task(name).await
     }
 
@@ -172,7 +173,10 @@ async fn a_request_beyond_a_limit_or_replayed_names_the_limit_and_changes_nothin
         "--min-member-count 1100",
     ];
     let build_command = |name: &str, options: [&str; 4]| {
-        format!("task create {name} {} {remote}", options.join(" "))
+        format!(
+            "task create {name} --no-models {} {remote}",
+            options.join(" ")
+        )
     };
     for (index, option, limit) in [
         (0, "--dimension 51", "max_dimension"),

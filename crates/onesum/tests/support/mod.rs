@@ -28,6 +28,14 @@ pub struct Workspace {
     ports: LazyLock<PortReservation>,
 }
 
+/// Returns `--no-models` unless `options` have a schema or concern models, since most tests run no trainer.
+pub fn select_model_option(options: &str) -> &'static str {
+    match ["--schema", "-models", "--trainer"].map(|option| options.contains(option)) {
+        [false, false, false] => "--no-models",
+        _ => "",
+    }
+}
+
 impl Workspace {
     pub fn new() -> Self {
         Self {
@@ -49,8 +57,9 @@ impl Workspace {
             true => "",
             false => "--dimension 100",
         };
+        let models = select_model_option(options);
         self.expect_success(&format!(
-            "init task {dimension} --base-port {base_port} {options}"
+            "init task {dimension} {models} --base-port {base_port} {options}"
         ))
     }
 
