@@ -1,7 +1,13 @@
 """File systems on loop devices. A test that uses them needs a private mount namespace."""
 
+import fcntl
+import os
+import struct
 import subprocess
 from contextlib import contextmanager
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 def create_image(path, size):
@@ -17,6 +23,13 @@ def mount_image(image_path, directory):
 
 def mount_memory(directory, *options):
     subprocess.run(["mount", "-t", "tmpfs", *options, "tmpfs", directory], check=True)
+
+
+def shut_down_file_system(directory):
+    """Drops every write that is not durable, as a power loss does. Each later call on the mount fails."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    os.close(descriptor)
 
 
 def unmount(directory):

@@ -69,8 +69,8 @@ class HttpProxy(ThreadingHTTPServer):
 
     block_on_close = False
 
-    def __init__(self, deployment, intercept):
-        super().__init__(("127.0.0.1", 0), ProxyHandler)
+    def __init__(self, deployment, intercept, port=0):
+        super().__init__(("127.0.0.1", port), ProxyHandler)
         self.upstream_address, self.intercept = urlsplit(deployment.urls[0]).netloc, intercept
         self.url, self.statuses = f"http://127.0.0.1:{self.server_port}", []
         threading.Thread(target=self.serve_forever, daemon=True).start()

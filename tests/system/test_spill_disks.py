@@ -1,8 +1,6 @@
 """An aggregator whose spill disk hangs, fails or fills traps no device, and recovers unaided."""
 
-import fcntl
 import os
-import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +10,7 @@ import onesum
 import pytest
 
 from deployment import edit_file, wait_until
-from mounts import create_image, mount_image, mount_memory, unmount
+from mounts import create_image, mount_image, mount_memory, shut_down_file_system, unmount
 from proxies import start_haproxy
 
 pytestmark = pytest.mark.unshare("--mount")
@@ -23,8 +21,6 @@ SPILL_OPTIONS = ["--aggregators", 1, "--dimension", DIMENSION]
 SPILL_OPTIONS += ["--staging-memory-mib", 16, "--staging-spill-mib", 200]
 REPLY_TIMEOUT_SECONDS = 70
 DETECTION_SECONDS = 3
-EXT4_IOC_SHUTDOWN = 0x8004587D
-EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 def prepare_upload(deployment):
@@ -60,9 +56,7 @@ def test_uploads_resume_on_a_replaced_spill_disk(create_deployment, has_trigger,
     upload = prepare_upload(deployment.start_service())
     first_process = deployment.processes[NODE]
     if has_trigger:
-        descriptor = os.open(spill_directory, os.O_RDONLY)
-        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-        os.close(descriptor)
+        shut_down_file_system(spill_directory)
         assert deployment.send_upload(upload) != 200
     unmount(spill_directory)
     time.sleep(DETECTION_SECONDS)
