@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-system test-monitoring test-mobile test-aarch64 bench-mobile lint lint-docs lint-python licenses
+.PHONY: build install test-enclave-build test-constant-time demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-system test-monitoring test-mobile test-aarch64 bench-mobile lint lint-docs lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -93,6 +93,12 @@ test-system: build-tests $(PYTHON_ENVIRONMENT)/installed
 # Checks the enclave's dependencies, and that two clean builds give one measurement.
 test-enclave-build:
 	scripts/check-enclave-build
+
+# Checks that no branch or address of the compiled cryptography depends on a secret. Needs Valgrind and x86_64.
+test-constant-time:
+	cargo build --release --locked --package onesum-crypto --example secret_flow
+	valgrind --quiet --num-callers=30 --suppressions=crates/onesum-crypto/examples/secret_flow.supp \
+		$(TARGET_DIRECTORY)/release/examples/secret_flow
 
 # Checks the alert rules, and the status page in a browser. Needs Chromium.
 test-monitoring: build-tests

@@ -2,7 +2,7 @@
 //!
 //! It marks the seeds, the update and the private weights as undefined for Valgrind's Memcheck, which then
 //! reports each branch, memory address and freed heap block that depends on them. It needs Linux on
-//! x86_64, and Valgrind hides AVX-512. `spec/cryptography.md` has the command.
+//! x86_64, and Valgrind hides AVX-512. `make test-constant-time` runs it.
 
 use std::alloc::{self, GlobalAlloc, System};
 use std::hint::black_box;
