@@ -17,7 +17,30 @@ A policy is ordered by its link before its version, or removed owners could outr
 
 Each retired key lists every task, so with 50 tasks eight keys fill half of the policy. The oldest then lost their lists, and their receipts stopped verifying, also in retained rounds after a day with several thefts.
 Dropping only expired rounds does not bound the size, since paused and ended tasks keep theirs, and refusing a retirement would keep a stolen key in force.
-An empty list now stands for the next one. No honest receipt fails. The cost is that the thief of such an old key can forge receipts up to that later retirement.
+Release 0.5.0 let an empty list stand for the next one. No honest receipt failed, but the thief of such an old key [could forge receipts](bugs/old-receipt-key-forges.md) up to that later retirement.
+
+## The retirement table
+
+Apps of release 0.5.0 decode the policy strictly, and refuse one above 32 KiB. An app that cannot take the latest policy cannot upload.
+
+| Option | Verdict |
+|---|---|
+| A new encoding, with live tasks by creation index | Every such app stops at the first retirement |
+| The old encoding while it is exact, and then the new one | They stop at the seventh retirement with 64 tasks, where they used to continue |
+| A second policy for new clients | The log's signed state would change, and each chain would have two forms |
+| A link for each retirement, whose boundaries give the rounds | A boundary is up to eight rounds before the open one, and the chain holds about 130 such links |
+| **The table inside the old encoding, as the list of a key that nobody holds** | Chosen. It costs 2 bytes in 40, and earlier clients ignore it |
+
+With 64 live tasks, a retired key takes about 450 bytes instead of 2,597, and ended tasks take none. Variable-length integers would take about 310, for a decoder in each implementation.
+
+My wrong guess was that a creation index names one task. A recovery from an old state uses indexes again, and "an unlisted earlier task had ended" would then give a stolen key every round of a new task.
+So a row also has its `recovery_count`, and covers no round of a later range.
+
+A revocation is signed before the command reaches the ledger, so it cannot ask which tasks have ended. The old lists therefore give an ended task the last round of the range, which marks it as removable.
+
+No bounded document holds every retirement. A full policy could extend its oldest key, or drop it. It drops it, so that no stolen key ever returns, and that takes 60 retirements.
+
+The client of release 0.5.0 was run against 25 tasks and 21 retirements, which gave a chain of 20.9 kB. It uploaded after each, and then verified all 20 receipts, including those of an ended task.
 
 ## Revocation
 

@@ -116,6 +116,7 @@ class Task:
     predecessor: "Task | None" = None
     # The rest come from the task's versions.
     name: str = FIRST_TASK_NAME
+    creation_index: int = 0
     arm: Arm | None = None
     listed_spec_digest: bytes = b""
     known_spec_digests: frozenset[bytes] = frozenset()

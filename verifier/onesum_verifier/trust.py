@@ -39,7 +39,7 @@ class Trust:
         """Lists the keys whose receipts count in a round."""
         if self.policy is None:
             return self.receipt_keys
-        return self.policy.list_receipt_keys(self.task.task_id, round_number)
+        return self.policy.list_receipt_keys(self.task, round_number)
 
 
 def parse_trust(content: bytes) -> Trust:

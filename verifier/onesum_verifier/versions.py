@@ -77,6 +77,7 @@ def _derive_created_task(first_task: Task, definition: Definition) -> Task:
     task, task_id = _parse_spec(first_task, definition), definition.task_id
     is_first_spec = definition.version == 1 and task.spec_digest == definition.origin[:32]
     require(is_first_spec, _CHECK, "the first version is not the one that the task's id names")
+    task = replace(task, creation_index=int.from_bytes(definition.origin[32:40], "little"))
     digests = [link.digest for link in first_task.links]
     require(definition.origin[40:] in digests, _CHECK, "the chain lacks the task's link")
     creation, *later_links = first_task.links[digests.index(definition.origin[40:]) :]

@@ -45,6 +45,11 @@ pub enum AdminError {
     )]
     ChainFull { size: usize, max_size: usize },
     #[error(
+        "nothing was changed: the policy's delegates may have at most {} bytes, which leaves room for revocations; run `onesum remove-delegate` first",
+        onesum_protocol::MAX_DELEGATE_BYTES
+    )]
+    TooManyDelegates,
+    #[error(
         "the ledger has gained another link since this request was signed; repeat this command"
     )]
     OutdatedRequest,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{OWNER_THRESHOLD, Policy, Roster, SignedPolicy, SigningKey, Trust, Vote};
+use onesum_protocol::{
+    MAX_DELEGATE_BYTES, OWNER_THRESHOLD, Policy, Roster, SignedPolicy, SigningKey, Trust, Vote,
+};
 use onesum_quorum::{LinkRequest, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::ledger::{Head, run_transaction};
@@ -120,7 +122,14 @@ pub fn sign_policy(
     edit: impl FnOnce(&mut Policy),
 ) -> Result<SignedPolicy> {
     let mut policy = trust.draft_policy();
+    let measure_delegates =
+        |policy: &Policy| borsh::object_length(&policy.delegates).unwrap_or(usize::MAX);
+    let max_size = measure_delegates(&policy).max(MAX_DELEGATE_BYTES);
     edit(&mut policy);
+    if measure_delegates(&policy) > max_size {
+        return Err(AdminError::TooManyDelegates);
+    }
+    policy.shrink_to_limit();
     let owners = index_owner_keys(
         trust.task.roster().ok_or(StateError::LinkPending)?,
         owner_keys,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onesum_protocol::{FIRST_TASK_NAME, RoundNumber, TaskId};
+use onesum_protocol::{FIRST_TASK_NAME, TaskId, TaskPosition};
 use onesum_state::StateError;
 use onesum_state::catalogue::{CatalogueWriter, TaskRecord, find_record, open_task, read_records};
 use onesum_state::ledger::{Head, LedgerTrust, TaskLedger};
@@ -101,22 +101,38 @@ impl VerifiedLedger<'_> {
         })
     }
 
-    /// Returns the open round of every task, including those that have ended.
-    pub async fn list_open_rounds(&self) -> Result<BTreeMap<TaskId, RoundNumber>> {
-        let state = self.marks.quorum.fetch_state().await?;
+    /// Returns the position of every task, including those that have ended.
+    pub async fn list_task_positions(&self) -> Result<BTreeMap<TaskId, TaskPosition>> {
+        // The state is read after the records, so a recorded task that it lacks has ended.
         let records = read_records(self.admin.get_ledger()).await?;
-        let ended =
-            (records.iter()).filter_map(|(&task_id, record)| Some((task_id, record.last_round?)));
-        let live = (state.state().tasks.iter()).map(|(&task_id, task)| (task_id, task.next_round));
+        let state = self.marks.quorum.fetch_state().await?;
+        let ended = records.iter().filter_map(|(&task_id, record)| {
+            let position = TaskPosition {
+                creation_index: record.latest_definition().created_task_count,
+                round: record.last_round?,
+                has_ended: true,
+            };
+            Some((task_id, position))
+        });
+        let mut positions = BTreeMap::from_iter(ended);
+        positions.extend(state.state().tasks.iter().map(|(&task_id, task)| {
+            let plan = task.plan.as_ref();
+            let position = TaskPosition {
+                creation_index: plan.map_or(0, |plan| plan.definition.created_task_count),
+                round: task.next_round,
+                has_ended: false,
+            };
+            (task_id, position)
+        }));
         let mut heads = self.admin.read_created_heads().await?;
         heads.push(self.read_head().await?);
-        let open = (heads.iter()).map(|head| (head.trust.task.id(), head.open_round()));
-        let mut rounds = BTreeMap::new();
-        for (task_id, round) in ended.chain(live).chain(open) {
-            let latest = rounds.entry(task_id).or_insert(round);
-            *latest = round.max(*latest);
+        for head in heads {
+            let position = positions.get_mut(&head.trust.task.id());
+            if let Some(position) = position.filter(|position| !position.has_ended) {
+                position.round = position.round.max(head.open_round());
+            }
         }
-        Ok(rounds)
+        Ok(positions)
     }
 
     /// Lists every created task that the ledger, the stores or the replicas have, and records what they lack.

@@ -77,15 +77,15 @@ impl Deployment {
         if !is_newest || self.get_staged_key_path().exists() {
             return Err(ClusterError::ReceiptKeyNotActivated);
         }
-        let open_rounds = session
+        let positions = session
             .admin
             .verify_ledger()
             .await?
-            .list_open_rounds()
+            .list_task_positions()
             .await?;
         let retire_keys = |policy: &mut Policy| {
             policy.add_receipt_key(active_key);
-            policy.retire_receipt_keys(active_key, &open_rounds);
+            policy.retire_receipt_keys(active_key, &positions);
         };
         session.change_policy(retire_keys).await?;
         Ok(active_key)

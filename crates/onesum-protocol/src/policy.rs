@@ -1,17 +1,18 @@
 //! What two owners can change without a link: receipt keys, TLS certificates and delegates.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::encode;
 use crate::{
-    Delegate, Digest, Hashable, OWNER_THRESHOLD, PublicKey, RoundNumber, SignedLink, TaskId, Trust,
-    Vote, VoteError, verify_votes,
+    Delegate, Digest, Hashable, OWNER_THRESHOLD, ReceiptKey, SignedLink, Trust, Vote, VoteError,
+    verify_votes,
 };
 
 /// The limit on the size of an encoded policy, which is part of every state of the log.
 pub const MAX_POLICY_BYTES: usize = 32 << 10;
+
+/// The size beyond which the owners add no delegate, so that a policy has room for revocations.
+pub const MAX_DELEGATE_BYTES: usize = MAX_POLICY_BYTES / 2;
 
 const VERSIONS_PER_RECOVERY: u64 = 1_000_000_000;
 
@@ -32,60 +33,8 @@ pub struct Policy {
     pub delegates: Vec<Delegate>,
 }
 
-impl Policy {
-    /// Makes `last_rounds` the last in which receipts count of the keys before `active_key`, unless they are retired.
-    ///
-    /// Each key then lists every task. So that a policy never outgrows [`MAX_POLICY_BYTES`], the oldest retired keys
-    /// share the list of a later one once the keys take half of that.
-    pub fn retire_receipt_keys(
-        &mut self,
-        active_key: PublicKey,
-        last_rounds: &BTreeMap<TaskId, RoundNumber>,
-    ) {
-        let earlier_count = (self.receipt_keys.iter())
-            .take_while(|one| one.key != active_key)
-            .count();
-        for earlier in &mut self.receipt_keys[..earlier_count] {
-            earlier
-                .last_rounds
-                .get_or_insert_with(|| last_rounds.clone());
-        }
-        for index in 0..earlier_count.saturating_sub(1) {
-            if encode(&self.receipt_keys).len() > MAX_POLICY_BYTES / 2 {
-                self.receipt_keys[index].last_rounds = Some(BTreeMap::new());
-            }
-        }
-    }
-
-    /// Appends `key` to `receipt_keys`, unless it is there.
-    pub fn add_receipt_key(&mut self, key: PublicKey) {
-        if self.receipt_keys.iter().all(|one| one.key != key) {
-            self.receipt_keys.push(key.into());
-        }
-    }
-}
-
 impl Hashable for Policy {
     const CONTEXT: &'static str = "onesum v3 policy";
-}
-
-/// A key that signs receipts.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptKey {
-    /// The key.
-    pub key: PublicKey,
-    /// Once it is retired, the last round of each task in which its receipts count. An empty list stands
-    /// for the next one of the policy that is not empty.
-    pub last_rounds: Option<BTreeMap<TaskId, RoundNumber>>,
-}
-
-impl From<PublicKey> for ReceiptKey {
-    fn from(key: PublicKey) -> Self {
-        Self {
-            key,
-            last_rounds: None,
-        }
-    }
 }
 
 /// A policy with the signatures of two owners.
@@ -108,16 +57,10 @@ impl SignedPolicy {
             .authorities
             .owner_keys;
         verify_votes(&self.owner_votes, &self.policy, owner_keys, OWNER_THRESHOLD)?;
-        let (size, receipt_keys) = (encode(&self.policy).len(), &self.policy.receipt_keys);
-        if size > MAX_POLICY_BYTES {
-            return Err(PolicyError::TooLarge(size));
+        match encode(&self.policy).len() {
+            size if size > MAX_POLICY_BYTES => Err(PolicyError::TooLarge(size)),
+            _ => self.policy.check_receipt_keys(),
         }
-        if !receipt_keys.iter().all(|one| one.key.is_strong())
-            || receipt_keys.iter().all(|one| one.last_rounds.is_some())
-        {
-            return Err(PolicyError::ReceiptKeys);
-        }
-        Ok(())
     }
 
     /// Returns the index of the policy's link in `links`, and its version. The link comes first, so that
@@ -181,41 +124,6 @@ impl Trust {
             },
         }
     }
-
-    /// Lists the keys whose receipts count in `round`.
-    pub fn list_receipt_keys(&self, round: RoundNumber) -> Vec<PublicKey> {
-        let Some(policy) = self.policy() else {
-            return self.receipt_keys.clone();
-        };
-        let (mut keys, mut last_round) = (Vec::new(), None);
-        for one in policy.receipt_keys.iter().rev() {
-            if let Some(rounds) = one.last_rounds.as_ref().filter(|rounds| !rounds.is_empty()) {
-                last_round = rounds.get(&self.task.id());
-            }
-            if one.last_rounds.is_none() || Some(&round) <= last_round {
-                keys.push(one.key);
-            }
-        }
-        keys.reverse();
-        keys
-    }
-
-    /// Lists the receipt keys of the trust file and of the policy, also the retired ones. Any of them may
-    /// have signed a watermark or a ledger mark.
-    pub fn list_known_receipt_keys(&self) -> Vec<PublicKey> {
-        let policy_keys = self
-            .policy()
-            .into_iter()
-            .flat_map(|policy| &policy.receipt_keys);
-        let added_keys = policy_keys
-            .map(|one| one.key)
-            .filter(|key| !self.receipt_keys.contains(key));
-        self.receipt_keys
-            .iter()
-            .copied()
-            .chain(added_keys)
-            .collect()
-    }
 }
 
 /// Why a policy was rejected.
@@ -228,6 +136,8 @@ pub enum PolicyError {
     Votes(#[from] VoteError),
     #[error("the policy has {0} bytes; the limit is {MAX_POLICY_BYTES}")]
     TooLarge(usize),
-    #[error("the policy's receipt_keys must be strong, and one must not be retired")]
+    #[error(
+        "the policy's receipt_keys must be strong, one must not be retired, and the retirement table must be well-formed"
+    )]
     ReceiptKeys,
 }

@@ -6,5 +6,6 @@ mod concurrency;
 mod crashes;
 mod harness;
 mod marks;
+mod policies;
 mod recovery;
 mod volumes;

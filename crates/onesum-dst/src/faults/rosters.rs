@@ -65,8 +65,8 @@ impl FaultInjector<'_> {
         }
         repeat_command_with_kill(cluster, "rotate-receipt-key --retire", async |admin| {
             let (ledger, owner_keys) = (admin.verify_ledger().await?, cluster.list_owner_keys());
-            let open_rounds = ledger.list_open_rounds().await?;
-            let edit = |policy: &mut Policy| policy.retire_receipt_keys(key, &open_rounds);
+            let positions = ledger.list_task_positions().await?;
+            let edit = |policy: &mut Policy| policy.retire_receipt_keys(key, &positions);
             ledger.change_policy(owner_keys.each_ref(), edit).await
         })
         .await;

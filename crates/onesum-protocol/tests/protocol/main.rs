@@ -16,6 +16,7 @@ mod keys;
 mod layouts;
 mod legacy_epochs;
 mod policies;
+mod receipt_keys;
 mod reference;
 mod result_cases;
 mod results;

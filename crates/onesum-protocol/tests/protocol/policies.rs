@@ -5,6 +5,7 @@ use onesum_protocol::*;
 
 use crate::case::{Case, Hex, Step, alter};
 use crate::chain_cases::{ChainInput, offer_chain};
+use crate::receipt_keys::{list_positions, retire_fixture_key};
 use crate::scenario::{ABORTED, FIXTURE, ROUND};
 
 /// Adds the trainer's key as a receipt key, and retires the first after round 1.
@@ -68,84 +69,25 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
             "policy with a weak receipt key",
             sign(|policy| policy.receipt_keys.push(PublicKey([0; 32]).into())),
         ),
+        reject(
+            "policy with a truncated retirement table",
+            sign(|policy| {
+                retire_fixture_key(policy, &list_positions(8, 0, RoundNumber::FIRST));
+                policy.receipt_keys[0]
+                    .last_rounds
+                    .as_mut()
+                    .unwrap()
+                    .pop_last();
+            }),
+        ),
+        reject(
+            "policy whose retirement table has a row for an active key",
+            sign(|policy| {
+                retire_fixture_key(policy, &list_positions(1, 0, RoundNumber::FIRST));
+                policy.receipt_keys.remove(1);
+            }),
+        ),
     ]
-}
-
-#[test]
-fn retired_receipt_keys_of_many_tasks_fit_the_policy_and_keep_their_rounds() {
-    use onesum_protocol::{Digest, SigningKey, TaskId};
-    let fixture = Fixture::new(1);
-    let task_ids = (1..64).map(|byte| TaskId(Digest([byte; 32])));
-    let task_ids = task_ids.chain([fixture.trust.task.id()]);
-    let mut policy = fixture.trust.draft_policy();
-    // The key at each index is retired in the round after that index.
-    for round in (1..=40).map(RoundNumber) {
-        let key = SigningKey::generate().public_key();
-        policy.add_receipt_key(key);
-        policy.retire_receipt_keys(key, &task_ids.clone().map(|id| (id, round)).collect());
-    }
-    let keys = Vec::from_iter(policy.receipt_keys.iter().map(|one| one.key));
-    let trust = fixture.set_policy(|draft| *draft = policy.clone()).trust;
-    for (round, key) in (1..).map(RoundNumber).zip(&keys) {
-        assert!(trust.list_receipt_keys(round).contains(key), "{round}");
-    }
-    // No key returns for a round after the five latest retirements began.
-    for index in 36..=40 {
-        let round = RoundNumber(index as u64 + 1);
-        assert_eq!(trust.list_receipt_keys(round), keys[index..]);
-    }
-}
-
-/// Retires the newest receipt key of `policy` in `round` of each of `task_count` tasks, which include that of [`FIXTURE`].
-fn retire_newest_key(policy: &mut Policy, task_count: u32, round: RoundNumber) {
-    let task_ids = (1..task_count).map(|index| TaskId(Digest::hash_bytes(&index.to_le_bytes())));
-    let task_ids = task_ids.chain([FIXTURE.trust.task.id()]);
-    let key = SigningKey::generate().public_key();
-    policy.add_receipt_key(key);
-    policy.retire_receipt_keys(key, &task_ids.map(|id| (id, round)).collect());
-}
-
-/// Known issue: With dozens of tasks, the policy keeps the exact end of only the latest retired receipt keys. The thief
-/// of an earlier one can forge receipts for rounds up to a later retirement.
-/// Remedy: Compare a disputed receipt's round with the time at which its key was retired.
-#[test]
-#[should_panic(expected = "known issue: a retired key counts in a later round")]
-fn a_retired_receipt_key_stays_retired_after_later_retirements() {
-    let mut policy = FIXTURE.trust.draft_policy();
-    let first_key = policy.receipt_keys[0].key;
-    let is_counted = |policy: &Policy| {
-        let trust = FIXTURE.set_policy(|draft| *draft = policy.clone()).trust;
-        trust.list_receipt_keys(RoundNumber(2)).contains(&first_key)
-    };
-    retire_newest_key(&mut policy, MAX_TASK_COUNT as u32, RoundNumber::FIRST);
-    assert!(!is_counted(&policy));
-    for round in (2..=10).map(RoundNumber) {
-        retire_newest_key(&mut policy, MAX_TASK_COUNT as u32, round);
-    }
-    assert!(
-        !is_counted(&policy),
-        "known issue: a retired key counts in a later round"
-    );
-}
-
-/// Known issue: The policy lists every task that ever existed for each retired receipt key, and holds 32 KiB. So no key
-/// can be retired after about 800 created tasks, and a policy that is nearly full refuses `onesum revoke-node`.
-/// Remedy: Reshape tasks instead of creating new ones. `onesum remove-delegate` frees some room.
-#[test]
-#[should_panic(expected = "known issue: the retirement overfills the policy")]
-fn a_receipt_key_can_be_retired_after_1024_tasks() {
-    let retire_key = |task_count| {
-        let signed =
-            FIXTURE.sign_policy(|policy| retire_newest_key(policy, task_count, RoundNumber::FIRST));
-        signed.verify(ROUND.task().links())
-    };
-    assert_eq!(retire_key(MAX_TASK_COUNT as u32), Ok(()));
-    let result = retire_key(1_024);
-    assert!(
-        !matches!(result, Err(PolicyError::TooLarge(_))),
-        "known issue: the retirement overfills the policy"
-    );
-    result.unwrap();
 }
 
 #[test]

@@ -6,6 +6,7 @@ use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
 
 use crate::case::{Case, Hex, Input, Step, alter, assert_cases};
+use crate::receipt_keys::{list_positions, retire_fixture_key};
 use crate::results::{Members, ResultInput};
 use crate::scenario::*;
 use crate::vectors::synchronize_file;
@@ -168,6 +169,21 @@ fn build_cases(version: &TaskVersion) -> Vec<Case<TaskResultInput>> {
         Some(&abort_under(&grown_first, 0, 1, None)),
     );
 
+    // The policy of each case has only the table's row for the key of the receipt.
+    let retire_key = |task: &Fixture, round, edit: fn(&mut TaskPosition)| {
+        let mut positions = list_positions(1, 0, RoundNumber::FIRST);
+        let mut position = TaskPosition {
+            creation_index: version.definition.created_task_count,
+            round: RoundNumber::FIRST,
+            has_ended: false,
+        };
+        edit(&mut position);
+        positions.insert(TaskId(Digest([9; 32])), position);
+        let retired = task.set_policy(|policy| retire_fixture_key(policy, &positions));
+        let link_index = retired.trust.task.links().len() - 1;
+        abort_under(&retired, link_index, round, (round == 2).then_some(&first))
+    };
+
     let (accept, reject) = (Case::accept, Case::reject);
     vec![
         accept("first round of a created task", first.clone()),
@@ -200,6 +216,33 @@ fn build_cases(version: &TaskVersion) -> Vec<Case<TaskResultInput>> {
         accept(
             "created after a recovery",
             abort_under(&after_recovery, 1, 1_000_000_001, None),
+        ),
+        accept(
+            "retired receipt key in its last round",
+            retire_key(&created, 1, |_| ()),
+        ),
+        accept(
+            "receipt key that was retired after the task's end",
+            retire_key(&created, 2, |task| task.has_ended = true),
+        ),
+        accept(
+            "receipt key that was retired after a later recovery",
+            retire_key(&created, 2, |task| task.round.0 = 1_000_000_001),
+        ),
+        reject(
+            "retired receipt key after its last round",
+            Step::ReceiptSignature,
+            retire_key(&created, 2, |_| ()),
+        ),
+        reject(
+            "receipt key that was retired before the task's creation",
+            Step::ReceiptSignature,
+            retire_key(&created, 1, |task| task.creation_index = 0),
+        ),
+        reject(
+            "receipt key that was retired before a recovery",
+            Step::ReceiptSignature,
+            retire_key(&resumed, 1_000_000_001, |task| task.has_ended = true),
         ),
         reject(
             "truncated versions",
