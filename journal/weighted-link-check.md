@@ -31,7 +31,18 @@ Let `e_j` be the error of `t_j` in one position, modulo one prime, and `f(r)` th
 
 **Three primes suffice.** Cauchy-Schwarz on the columns and the key gives 2^90.1 for 32 uploads, which is too large. But `Pi` is drawn after the seeds' digests, so it stretches no shift of the key by over 2^4.5.
 A key's norm is below 2^14, a `gamma`'s is below 2^34, and 128 weights are at most 2^29 each. The integers are thus below 2^88.5, or 0.36 of the primes' product, whatever the private weights are.
-The exceptions have a probability of 2^-284 for each choice of seeds, which `scripts/format3_layouts.py` checks. The key's bound adds the seeds' norms, since a device could combine seeds that it had searched separately.
+The exceptions have a probability of 2^-281 for each header that a device tries, and `scripts/format3_layouts.py` checks that it is below 2^-275. The key's bound adds the seeds' norms, since a device could combine seeds that it had searched separately.
+
+**A second reading.** Another model compared this section with `link_check.rs`, `seed_check.rs`, `shares.rs`, `fold.rs` and `challenges.rs`, and recomputed its numbers. The bound holds, and the code needed no change.
+
+| Step | Finding |
+|---|---|
+| `Pi` follows the keys | The transcript starts with the header, which has every seed's digest and the upload's id |
+| 2^88.5 against the primes | 0.355 of their product at the largest degree. The quotient's estimate errs by at most 0.0035, and may err by 0.145 |
+| The `i128` sums | They stay below 2^110, and the reduction takes 2^119 |
+| `8 / q^2` | 2^-56.96 at the smallest prime. The weights serve a whole round, so the bound is for each false upload |
+| The exceptions | The figure was 2^-284, for one replica's key. Six replicas have six keys, which the script now counts |
+| "For each choice of seeds" | Another body also gives another `Pi`, so the unit is a header. The specification lacked this term, and now lists it |
 
 ## Method
 

@@ -467,13 +467,15 @@ def list_error_terms() -> Iterator[tuple[str, Fraction, float]]:
         2 * Fraction(2, prime) ** FOLD_COUNT,
         56,
     )
-    # A seed's key has a norm above 2^14 / 15, or Pi stretches a shift of the weighted key by over 2^4.5.
+    # A seed's key has a norm above 2^14 / 15, or Pi stretches a shift of any replica's key by over 2^4.5.
     degree = max(MAX_PRIME_COUNTS)
     yield (
         "offline: a replica's sum of link products overflows",
         MAX_SEED_COUNT
-        * bound_tail(degree, Fraction(BINOMIAL_BITS, 4), (2**14 // 15) ** 2, 3_500)
-        + degree * bound_tail(PROJECTION_LENGTH, Fraction(1, 2), 2**9, 384),
+        * (
+            bound_tail(degree, Fraction(BINOMIAL_BITS, 4), (2**14 // 15) ** 2, 3_500)
+            + degree * bound_tail(PROJECTION_LENGTH, Fraction(1, 2), 2**9, 384)
+        ),
         275,
     )
     yield "online: an invalid proof passes a batch of 32", Fraction(2 * 32, 2**128), 122
