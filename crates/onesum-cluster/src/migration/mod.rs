@@ -324,13 +324,15 @@ impl Deployment {
             norm_bound: options.norm_bound.or(current.norm_bound),
             ..current.clone()
         })?;
-        if current.schema_digest.is_some()
-            && requested_task.parameters().norm_bound != current.norm_bound
-        {
+        if requested_task.parameters().norm_bound == current.norm_bound {
+            return Ok(requested_task);
+        }
+        if current.schema_digest.is_some() {
             return Err(ClusterError::InvalidOption(
                 "norm_bound counts encoded integers, so it could erase the updates of this task's schema for good; migrate without it, and give a new task's schema a clip_norm".to_owned(),
             ));
         }
+        requested_task.parameters().check_norm_bound()?;
         Ok(requested_task)
     }
 

@@ -141,6 +141,17 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
              `onesum init NEW_DIR --from DIR --schema COPY --base-port PORT`, and move the devices to it.",
         )?;
     }
+    if task.parameters().check_norm_bound().is_err() {
+        let option = match task.parameters().schema_digest {
+            Some(_) => "--schema FILE".to_owned(),
+            None => format!("--norm-bound {}", (1_u64 << 39) - 1),
+        };
+        print_line(format_args!(
+            "No proof enforces the trust file's norm_bound, which is 2^39 or more, so it limits only honest devices.\n\
+             Unless a reshape has lowered it, run `onesum task reshape {} default {option}` after the start.",
+            directory.display()
+        ))?;
+    }
     if is_upgrade {
         print_line(
             "After the start, results may wait for min_member_count devices, as after a reboot. If no replica's disk was reverted to a snapshot, `onesum confirm` ends that.\n\

@@ -104,6 +104,35 @@ async fn unused_deployment_begins_with_round_1() {
     start_service(workspace).await.fill_round(1, 1).await;
 }
 
+/// Sets keys of the trust file's task, and deletes the replicas' states, which belong to the earlier task.
+fn edit_unused_task(workspace: &Workspace, values: &[(&str, i64)]) {
+    let path = workspace.resolve("task/trust.toml");
+    let mut trust: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    for &(key, value) in values {
+        trust["task"][key] = value.into();
+    }
+    fs::write(path, trust.to_string()).unwrap();
+    let directories = (0..4).map(|index| workspace.resolve(format!("task/enclave-{index}/data")));
+    for directory in directories.filter(|directory| directory.exists()) {
+        empty_directory(&directory);
+    }
+}
+
+#[test]
+fn a_norm_bound_without_a_proof_is_refused_or_gets_its_reshape() {
+    let values = [("dimension", 100_000), ("norm_bound", 1 << 39)];
+    let workspace = extract_deployment(&["v1/first-round"], "task-unused");
+    edit_unused_task(&workspace, &values[..1]);
+    let option = format!("--norm-bound {}", values[1].1);
+    expect_refusal(&workspace, &option, 2, "only a bound below 2^39");
+
+    let workspace = extract_deployment(&["v6/local"], "unused/task");
+    edit_unused_task(&workspace, &values);
+    let output = workspace.expect_success("migrate task");
+    let command = "`onesum task reshape task default --norm-bound 549755813887`";
+    assert!(output.contains(command), "{output}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn options_apply_only_to_new_rounds() {
     let workspace = extract_deployment(&FINISHED_LOCAL, "task");
