@@ -17,12 +17,13 @@ before the service depends on it. [The specification](../spec/decision-log.md) h
 | A replaced process never offers again. | The replica that was absent from a recovery, or that a file copy displaced, stays out until someone deletes its disk. | Its next start draws a new key. | `a_replaced_process_offers_again_only_after_a_restart_with_a_new_key` |
 | A task id hashes the link digest at its creation. | The genesis link covers the boundaries, which hold the task ids. | The tasks of a genesis hash the deployment id. | The definition was circular. |
 
-Two remain open.
+Two remained open.
 
 - **A withheld roster change splits the devices.** The aggregator certifies a roster change and shows it to nobody. The log halts, and the owners recover without the change.
   A device that is then shown the change refuses the recovered chain. `a_withheld_roster_change_splits_no_devices_after_a_recovery` shows it. No round gets two outcomes.
   Refusing `SignLink` while a roster change is locked does not help: the holders of the lock may be the replicas that lost their disks, and otherwise it blocks the recovery.
   A recovery could name the roster proposals that it cancels, since the owners signed them. But then a former roster and its owners could undo their own removal.
+  [A later fix](bugs/withheld-roster-change-splits-devices.md) lets a device drop one last change.
 - **"Propose `Join` before other commands" lets one hostile replica stop an honest aggregator.** It offers a new key in every state. The aggregator must limit each index's joins.
   The model does not show this, because its hostile replica does not answer the honest aggregator.
 

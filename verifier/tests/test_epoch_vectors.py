@@ -8,7 +8,7 @@ from vectors import EPOCHS, EPOCHS_V2, TRUST_V2, Case, find_failing_check, get_b
 
 from onesum_verifier import links
 from onesum_verifier.errors import require
-from onesum_verifier.task import LinkKind, Task
+from onesum_verifier.task import Link, LinkKind, Task
 from onesum_verifier.trust import Trust, parse_trust
 
 SUITES = {
@@ -33,14 +33,35 @@ def verify_chain(trust: Trust, case: Case, field: str = "epochs") -> Trust:
     return links.verify_chain(trust, links.decode_chain(get_bytes(case, field)))
 
 
-def is_successor(known: Task, offered: Task) -> bool:
+def list_roster_items(link: Link) -> set[bytes]:
+    roster = link.roster
+    keys = [*roster.voting_keys, *roster.owner_keys, *roster.platform_keys]
+    return {*keys, *roster.list_issuer_keys(), *roster.measurements}
+
+
+def may_omit_last_link(known: Trust, offered: Task) -> bool:
+    """Whether the last link is a roster change without a policy, whose removals the fork has."""
+    *earlier, last = known.task.links
+    if not earlier or (known.policy and known.policy.link_digest == last.digest):
+        return False
+    removed = list_roster_items(earlier[-1]) - list_roster_items(last)
+    fork = [link for link in offered.links if link not in earlier]
+    return any(removed.isdisjoint(list_roster_items(link)) for link in fork)
+
+
+def is_successor(trust: Trust, offered: Task) -> bool:
     """The check `epoch_successor`, which an audit lacks because it holds no earlier chain."""
+    known = trust.task
     if not offered.links:
         is_extension = offered.get_round_task(known.first_round).digest == known.digest
         return not known.links and (is_extension or offered.recovery_count > known.recovery_count)
     replaced = [link for link in known.links if link not in offered.links]
     return all(
-        link.kind is not LinkKind.ROSTER_CHANGE and link.recovery_count < offered.recovery_count
+        link.recovery_count < offered.recovery_count
+        and (
+            link.kind is not LinkKind.ROSTER_CHANGE
+            or (link == known.links[-1] and may_omit_last_link(trust, offered))
+        )
         for link in replaced
     )
 
@@ -55,7 +76,7 @@ def test_digests() -> None:
 @parametrize_cases("chains")
 def test_chain(trust: Trust, case: Case) -> None:
     def verify_successor() -> None:
-        known = verify_chain(trust, case, "known_epochs").task
+        known = verify_chain(trust, case, "known_epochs")
         require(is_successor(known, verify_chain(trust, case).task), "epoch_successor", "of a fork")
 
     assert find_failing_check(verify_successor) == case["failing_step"]

@@ -201,7 +201,7 @@ pub(crate) fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), Rollb
     if epochs == known.epochs {
         return Ok(());
     }
-    (known.epochs.check_successor(&epochs)).map_err(RollbackError::Epoch)?;
+    (known.epochs.check_device_successor(&epochs)).map_err(RollbackError::Epoch)?;
     if let Some(held) = (known.outcome.as_ref()).filter(|held| held.verify(task).is_err()) {
         let (outcome, first_round) = (&held.statement, task.parameters().first_round);
         // A recovery of a release before 0.5 could reuse round numbers.

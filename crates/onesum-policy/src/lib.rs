@@ -89,7 +89,7 @@ impl PolicyGuard {
             .map_err(EpochError::from)?
             .with_policy(offered.policy()))
         .map_err(EpochError::from)?;
-        record.chain.check_successor(&offered)?;
+        record.chain.check_device_successor(&offered)?;
         let mut next = record.clone();
         // A command that failed may have delivered another policy with the same version.
         if let Some(signed) = offered

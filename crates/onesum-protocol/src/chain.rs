@@ -206,7 +206,7 @@ pub(crate) fn check_replacement(
     }
 }
 
-fn count_common_links(held: &[SignedLink], offered: &[SignedLink]) -> usize {
+pub(crate) fn count_common_links(held: &[SignedLink], offered: &[SignedLink]) -> usize {
     (held.iter().zip(offered))
         .take_while(|(held, offered)| held.link == offered.link)
         .count()

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::chain::check_replacement;
+use crate::chain::{check_replacement, count_common_links};
 use crate::codec::decode_or_convert;
 use crate::legacy::{self, MAX_EPOCH_COUNT, SignedEpoch};
 use crate::shared_chain::SharedChain;
@@ -254,6 +254,32 @@ impl EpochChain {
             _ => EpochError::Forked,
         })
     }
+
+    /// Like [`Self::check_successor`], but `offered` may omit a roster change that an aggregator may have withheld
+    /// from the owners: the last link, if no policy names it. Some roster of the fork must then lack every key and
+    /// measurement that the change removed.
+    ///
+    /// One change keeps a quorum of replicas, so the removed ones cannot have signed the recovery by themselves.
+    /// Devices apply this rule, and so do the servers that take a policy from any client.
+    pub fn check_device_successor(&self, offered: &Self) -> Result<(), EpochError> {
+        let result = self.check_successor(offered);
+        let (Err(EpochError::OmitsRosterChange), [earlier @ .., last]) = (&result, self.links())
+        else {
+            return result;
+        };
+        let fork = &offered.links()[count_common_links(earlier, offered.links())..];
+        let repeats_removals = earlier.last().is_some_and(|previous| {
+            let [previous, next] = [previous, last].map(|signed| &signed.link.proposal.roster);
+            (fork.iter())
+                .any(|signed| !signed.link.proposal.roster.restores_removal(previous, next))
+        });
+        let has_policy = (self.rank_policy()).is_some_and(|(index, _)| index == earlier.len());
+        match repeats_removals && !has_policy && check_replacement(earlier, offered.links()).is_ok()
+        {
+            true => Ok(()),
+            false => result,
+        }
+    }
 }
 
 impl Task {
@@ -392,12 +418,12 @@ impl Trust {
         })
     }
 
-    /// Like [`Self::with_epochs`], but never goes back: see [`EpochChain::check_successor`] and
+    /// Like [`Self::with_epochs`], but never goes back: see [`EpochChain::check_device_successor`] and
     /// [`EpochChain::keep_later_policy`].
     pub fn advance_to(&self, chain: &EpochChain) -> Result<Self, EpochError> {
         let offered = self.with_epochs(chain)?;
         let held = self.task.to_chain();
-        held.check_successor(chain)?;
+        held.check_device_successor(chain)?;
         let task = offered
             .task
             .with_policy(chain.clone().keep_later_policy(&held).policy());

@@ -125,6 +125,22 @@ impl Roster {
         *self == retired && self != previous
     }
 
+    /// Whether this roster has a key or a measurement that the change from `previous` to `next` removed.
+    pub(crate) fn restores_removal(&self, previous: &Self, next: &Self) -> bool {
+        let [own, previous, next] = [self, previous, next].map(|roster| {
+            let authorities = &roster.authorities;
+            let keys = (authorities
+                .voting_keys
+                .iter()
+                .chain(&authorities.owner_keys))
+            .chain(&roster.platform_keys)
+            .chain(roster.list_issuer_keys());
+            let measurements = roster.measurements.iter().map(|digest| digest.0);
+            BTreeSet::from_iter(keys.map(|key| key.0).chain(measurements))
+        });
+        (previous.difference(&next)).any(|removed| own.contains(removed))
+    }
+
     /// Lists every key that signs credentials. The one that most devices have comes first.
     pub(crate) fn list_issuer_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let delegated_keys = self.delegated_enrolment_keys.iter().map(|one| &one.key);

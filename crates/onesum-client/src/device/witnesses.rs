@@ -259,7 +259,7 @@ impl Witnesses {
         // A task that names a link of a fork cannot take the latest chain, so only this check refuses that fork.
         if witness != old_witness
             && let Err(error) =
-                (self.get_task_view(task).latest_chain).check_successor(&witness.epochs)
+                (self.get_task_view(task).latest_chain).check_device_successor(&witness.epochs)
             && !matches!(error, EpochError::Outdated { .. })
         {
             return Err(RollbackError::Epoch(error));

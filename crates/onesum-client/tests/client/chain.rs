@@ -208,6 +208,22 @@ async fn a_superseded_chain_gets_its_error_and_the_witness_and_changes_nothing()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_device_that_saw_a_withheld_replacement_returns_once_the_owners_repeat_it() {
+    let (mock, directory) = (Mock::new(1), TempDir::new().unwrap());
+    let (device, recovered) = (create_device_file(&mock, &directory), mock.recover(0, 1));
+    (submit_value(&replace_replica(&mock, 0), &device, 1).await).unwrap();
+
+    let error = submit_without_effect(&recovered, &device).await;
+    assert_eq!(
+        expect_rollback::<()>(Err(error)),
+        RollbackError::Epoch(EpochError::OmitsRosterChange)
+    );
+    let repeated = replace_replica(&recovered, 0);
+    let receipt = submit_value(&repeated, &device, 2).await.unwrap();
+    assert_eq!(receipt.statement.round, RoundNumber(1_000_000_001));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_roster_change_cannot_reopen_the_witnessed_round() {
     let (mock, directory) = (Mock::new(1), TempDir::new().unwrap());
     let (device, round) = (

@@ -511,13 +511,7 @@ fn a_higher_recovery_count_replaces_a_chain_of_a_lower_one() {
     );
 }
 
-/// The rule that stops a removed roster from returning has this cost.
-///
-/// Known issue: If a hostile aggregator hides a certified roster change, and the owners recover without it, a device
-/// that is then shown the change refuses the recovered chain. No round gets two outcomes.
-/// Remedy: Enrol such a device again, since its device file holds the chain.
 #[test]
-#[should_panic(expected = "known issue: the device refuses the recovered chain")]
 fn a_withheld_roster_change_splits_no_devices_after_a_recovery() {
     let mut history = History::start();
     let roster = Roster {
@@ -536,17 +530,8 @@ fn a_withheld_roster_change_splits_no_devices_after_a_recovery() {
     let Request::AdoptState(withheld) = &proposer.take_calls()[0].request else {
         panic!("expected AdoptState");
     };
-    let device_chain = history
-        .state
-        .chain()
-        .verify_replacement(&withheld.links)
-        .unwrap();
+    let device = verify_links(&withheld.links).unwrap();
     history.recover_log(1);
-    let result = device_chain.verify_replacement(history.links());
-    assert_ne!(
-        result,
-        Err(ChainError::OmitsRosterChange),
-        "known issue: the device refuses the recovered chain"
-    );
-    result.unwrap();
+    let recovered = EpochChain::from_links(history.links().to_vec());
+    assert_eq!(device.advance_to(&recovered), verify_links(history.links()));
 }

@@ -100,6 +100,10 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
         FIXTURE.change_roster(last, replace_first_replica),
         FIXTURE.recover(last, 1),
     );
+    let (grown, repeated) = (
+        FIXTURE.grow(last),
+        recovered.change_roster(None, replace_first_replica),
+    );
     let longest = changed.grow(last).recover(last, 1);
     let (links, other_key) = (changed.trust.task.links(), FIXTURE.trainer_key.public_key());
     let omit_replicas = |indexes: &[u8]| {
@@ -358,6 +362,29 @@ pub fn build_cases() -> Vec<Case<ChainInput>> {
             "recovery that omits a roster change",
             EpochSuccessor,
             offer_chain(&changed, &recovered),
+        ),
+        accept(
+            "recovery that omits a last roster change which removed nothing",
+            offer_chain(&grown, &recovered),
+        ),
+        accept(
+            "recovery that omits the last roster change, and then repeats it",
+            offer_chain(&changed, &repeated),
+        ),
+        reject(
+            "recovery that omits the last roster change, and then makes another",
+            EpochSuccessor,
+            offer_chain(&changed, &recovered.grow(None)),
+        ),
+        reject(
+            "recovery that omits a roster change with a policy",
+            EpochSuccessor,
+            offer_chain(&changed.set_policy(|_| ()), &repeated),
+        ),
+        reject(
+            "recovery that omits two roster changes",
+            EpochSuccessor,
+            offer_chain(&changed.grow(last), &repeated),
         ),
     ]
 }
