@@ -80,7 +80,7 @@ class HttpProxy(ThreadingHTTPServer):
         self.server_close()
 
 
-def start_haproxy(deployment, certificate_path):
+def start_haproxy(deployment, certificate_path, *options):
     """Runs deploy/haproxy.cfg in front of three aggregators with TLS, and returns its port."""
     variables = {
         "ONESUM_LISTEN": f"127.0.0.1:{FIRST_PORT}",
@@ -89,7 +89,7 @@ def start_haproxy(deployment, certificate_path):
     }
     for index, url in enumerate(deployment.urls):
         variables[f"ONESUM_AGGREGATOR_{index}"] = urlsplit(url).netloc
-    command = ["haproxy", "-db", "-n", "1000", "-f", REPOSITORY / "deploy/haproxy.cfg"]
+    command = ["haproxy", "-db", "-n", "1000", *options, "-f", REPOSITORY / "deploy/haproxy.cfg"]
     deployment.start_process("haproxy", command, env=os.environ | variables)
     wait_for_listener(f"tcp://127.0.0.1:{FIRST_PORT}")
     return FIRST_PORT

@@ -1,0 +1,139 @@
+"""Counts the TLS handshakes that the shipped HAProxy starts, since their queue sustains an overload."""
+
+import csv
+import http.client
+import signal
+import socket
+import ssl
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+import onesum
+import pytest
+
+from deployment import DIMENSION, TIMEOUT_SECONDS, Deployment, wait_until
+from proxies import start_haproxy
+
+# The limits of deploy/haproxy.cfg, for one thread.
+MAX_DEVICE_HANDSHAKE_COUNT = 128
+MIN_CONNECTIONS_PER_SECOND = 20
+MAX_CONNECTING_COUNT = 64
+MAX_CONNECTION_COUNT = 400
+# These take over a quarter of HAProxy's descriptors.
+DEVICE_COUNT = 300
+
+
+class Balancer:
+    """HAProxy with one thread, whose counters can be read."""
+
+    def __init__(self, deployment: Deployment, stack: ExitStack) -> None:
+        self.deployment, self.stack = deployment, stack
+        certificate, config = deployment.root / "public.pem", deployment.root / "global.cfg"
+        deployment.run(
+            "issue-certificate", deployment.directory, "--name=127.0.0.1", "--output", certificate
+        )
+        self.socket_path = str(deployment.root / "stats")
+        config.write_text(f"global\n    nbthread 1\n    stats socket {self.socket_path}\n")
+        options = ["-n", str(MAX_CONNECTION_COUNT), "-f", config]
+        self.address = ("127.0.0.1", start_haproxy(deployment, certificate, *options))
+        self.process = deployment.other_processes[-1]
+        authority = deployment.directory / "authority/tls-authority.pem"
+        self.context = ssl.create_default_context(cafile=authority)
+        self.context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+
+    def open_connections(self) -> list[http.client.HTTPConnection]:
+        connections: list[http.client.HTTPConnection] = []
+        for _ in range(DEVICE_COUNT):
+            connection = http.client.HTTPSConnection(
+                *self.address, timeout=TIMEOUT_SECONDS, context=self.context
+            )
+            self.stack.callback(connection.close)
+            connection.connect()
+            connections.append(connection)
+        return connections
+
+    def fetch_counter(self, row_name: str, column_name: str) -> int:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(self.socket_path)
+            connection.sendall(b"show stat\n")
+            with connection.makefile() as lines:
+                rows = [row for row in csv.DictReader(lines) if row["svname"] == row_name]
+        return sum(int(row[column_name] or 0) for row in rows)
+
+    @contextmanager
+    def pause_process(self) -> Iterator[None]:
+        """Makes everything that is sent meanwhile arrive at once."""
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
+    def submit_update(self) -> None:
+        url = f"https://127.0.0.1:{self.address[1]}"
+        [device] = self.deployment.enroll_devices(1)
+        onesum.Client(self.deployment.trust_path, url).submit(device, [1] * DIMENSION)
+
+
+@pytest.fixture
+def balancer(create_deployment: Callable[..., Deployment]) -> Iterator[Balancer]:
+    with ExitStack() as stack:
+        yield Balancer(create_deployment("--aggregators", 3, "--tls").start_service(), stack)
+
+
+def test_a_burst_of_connections_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+    client_hello = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        session = balancer.context.wrap_bio(ssl.MemoryBIO(), client_hello, False, "127.0.0.1")
+        session.do_handshake()
+    message, sockets = client_hello.read(), []
+    with balancer.pause_process():
+        for _ in range(DEVICE_COUNT):
+            connection = socket.create_connection(balancer.address, TIMEOUT_SECONDS)
+            sockets.append(balancer.stack.enter_context(connection))
+            connection.sendall(message)
+        started_at = time.monotonic()
+    handshake_count = 0
+    for connection in sockets:
+        with suppress(ConnectionResetError):
+            handshake_count += len(connection.recv(1))
+    second_count = time.monotonic() - started_at + 2
+    limit = MAX_DEVICE_HANDSHAKE_COUNT + MIN_CONNECTIONS_PER_SECOND * second_count
+    assert 0 < handshake_count <= limit
+    # None of those handshakes ever finishes.
+    balancer.submit_update()
+
+
+def test_a_burst_of_requests_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+    connections = balancer.open_connections()
+    aggregators = [
+        balancer.deployment.processes[name] for name in balancer.deployment.list_names("aggregator")
+    ]
+    try:
+        with balancer.pause_process():
+            for connection in connections:
+                connection.request("GET", "/v2/tasks/unknown/rounds/current")
+            for aggregator in aggregators:
+                aggregator.send_signal(signal.SIGSTOP)
+            started_at = time.monotonic()
+        wait_until(
+            lambda: balancer.fetch_counter("FRONTEND", "req_tot") >= DEVICE_COUNT,
+            "HAProxy has read every request",
+        )
+        forwarded_count = balancer.fetch_counter("BACKEND", "stot")
+        second_count = time.monotonic() - started_at + 2
+    finally:
+        for aggregator in aggregators:
+            aggregator.send_signal(signal.SIGCONT)
+    assert forwarded_count <= MAX_CONNECTING_COUNT * second_count
+    balancer.submit_update()
+
+
+def test_requests_share_connections_to_the_aggregators_while_many_devices_wait(
+    balancer: Balancer,
+) -> None:
+    for connection in balancer.open_connections():
+        connection.request("GET", "/v2/tasks/unknown/rounds/current")
+        connection.getresponse().read()
+    assert balancer.fetch_counter("BACKEND", "reuse") > DEVICE_COUNT / 2
