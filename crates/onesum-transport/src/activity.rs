@@ -8,15 +8,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::burst_socket::ExpectedBytes;
 use crate::eviction::ConnectionClass::{
-    self, LongResponse, Opening, Requesting, Silent, Uploading, WaitingForPeer,
+    self, LongResponse, Opening, Queued, Requesting, Silent, Uploading, WaitingForPeer,
 };
-use crate::eviction::{ClassGuard, Evictor};
+use crate::eviction::{BUSY_GRACE_PERIOD, ClassGuard, Evictor};
 
 /// How long a connection may be idle before it is the first to be evicted.
 const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(2);
-
-/// How long a busy connection is safe from eviction without an upload. A download resumes by range.
-pub(crate) const BUSY_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// The connection of a request. The server adds it to every request's extensions.
 #[derive(Clone)]
@@ -82,6 +79,17 @@ impl Activity {
         self.class_guard.lock().class
     }
 
+    /// Records that the connection has sent its first bytes, and waits for its handshake.
+    pub(crate) fn record_queued(&self) {
+        self.set_class(Queued);
+    }
+
+    /// Records that the handshake starts. The wait for it does not count as the peer's idle time.
+    pub(crate) fn record_handshake_turn(&self) {
+        self.restart_idle_time();
+        self.set_class(Opening);
+    }
+
     pub(crate) fn record_first_read(&self) {
         self.set_class(Opening);
     }
@@ -109,9 +117,13 @@ impl Activity {
 
     /// Records that the connection has no request, and waits for its peer to send one or to close.
     pub(crate) fn record_idle(&self) {
+        self.restart_idle_time();
+        self.end_request_class();
+    }
+
+    fn restart_idle_time(&self) {
         let _guard = self.evictor.join_class(WaitingForPeer, IDLE_GRACE_PERIOD);
         *self.phase.lock() = Phase::Idle { _guard };
-        self.end_request_class();
     }
 
     /// A series of short requests does not renew the grace period.

@@ -30,7 +30,7 @@ use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::eviction::ConnectionClass::{LongResponse, Requesting};
 use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
-use crate::handshake_queue::HandshakeQueue;
+use crate::handshake_queue::{HandshakeQueue, PeerNetwork};
 use crate::low_priority::LowPriorityQueue;
 use crate::peer_stream::PeerStream;
 use crate::self_wake::absorb_self_wakes;
@@ -68,21 +68,26 @@ pub(crate) struct ConnectionHandler {
 
 impl ConnectionHandler {
     /// Serves `socket` until the peer closes it, it times out, it is evicted or the server drains.
-    pub(crate) async fn serve_tcp_stream(&self, socket: TcpStream, evictor: Evictor) {
+    pub(crate) async fn serve_tcp_stream(
+        &self,
+        socket: TcpStream,
+        network: PeerNetwork,
+        evictor: Evictor,
+    ) {
         let activity = Activity::new(evictor, ExpectedBytes::default());
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        // A peer with a certificate is another node, whose calls serve uploads that it has already admitted.
-        if (self.acceptor.as_ref()).is_some_and(|acceptor| acceptor.client_verifier.is_none()) {
+        if needs_handshake_queue(self.acceptor.as_ref()) {
             let waiting = async {
                 socket.peek(&mut [0]).await?;
-                activity.record_first_read();
-                self.handshake_queue.wait_for_turn(&socket).await
+                activity.record_queued();
+                self.handshake_queue.wait_for_turn(&socket, network).await
             };
             let waiting = (activity.evictor.evicted).run_until_cancelled(waiting);
             let result = self.run_handshake_step(deadline, waiting.map(Option::transpose));
             if !matches!(result.await, Ok(Some(()))) {
                 return tracing::debug!("closed a connection before its TLS handshake");
             }
+            activity.record_handshake_turn();
         }
         let socket = BurstSocket::new(socket, activity.expected_bytes.clone());
         self.serve_socket(socket, activity, deadline).await;
@@ -265,6 +270,11 @@ impl ConnectionHandler {
     }
 }
 
+/// A peer with a certificate is another node, whose calls serve uploads that it has already admitted.
+pub(crate) fn needs_handshake_queue(acceptor: Option<&TlsAcceptor>) -> bool {
+    acceptor.is_some_and(|acceptor| acceptor.client_verifier.is_none())
+}
+
 /// A byte stream to one peer.
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for T {}
@@ -279,8 +289,7 @@ mod tests {
     use tokio::task::JoinHandle;
 
     use super::*;
-    use crate::activity::BUSY_GRACE_PERIOD;
-    use crate::eviction::EvictionQueue;
+    use crate::eviction::{BUSY_GRACE_PERIOD, EvictionQueue};
     use crate::guarded_io::STALL_TIMEOUT;
 
     const MAX_CONNECTIONS: usize = 2_000;
@@ -323,7 +332,7 @@ mod tests {
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
             });
-            let queue = Arc::new(EvictionQueue::new(MAX_CONNECTIONS));
+            let queue = Arc::new(EvictionQueue::new(MAX_CONNECTIONS, false));
             Self {
                 handler,
                 queue,
@@ -356,7 +365,7 @@ mod tests {
         }
 
         async fn evict_connections(&self, count: usize) {
-            (0..count).for_each(|_| self.queue.evict_connection());
+            (0..count).for_each(|_| _ = self.queue.evict_connection());
             sleep(Duration::from_millis(1)).await;
         }
     }

@@ -3,6 +3,9 @@
 //! The listen queue is first in, first out, so a server that stops accepting delays uploads along
 //! with everything else. It therefore stops only while uploads hold most of its slots. A flood
 //! of any other class of connection displaces the oldest of its own class.
+//!
+//! A connection that has cost a TLS handshake is first given the time to use it. Otherwise, above some rate of
+//! new connections, each is closed before its upload starts, and its device adds to that rate by returning.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +16,15 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use ConnectionClass::{LongResponse, Opening, Requesting, Silent, Uploading, WaitingForPeer};
+use ConnectionClass::{
+    LongResponse, Opening, Queued, Requesting, Silent, Uploading, WaitingForPeer,
+};
+
+/// How long a busy connection is safe from eviction without an upload. A download resumes by range.
+pub(crate) const BUSY_GRACE_PERIOD: Duration = Duration::from_secs(10);
+
+/// The part of that period which a flood leaves to a connection that has passed the handshake queue.
+const FLOOD_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// So few connections of one class are no flood, however small the server.
 const MIN_FLOOD_SIZE: usize = 16;
@@ -25,7 +36,9 @@ pub(crate) enum ConnectionClass {
     WaitingForPeer,
     /// It has sent nothing.
     Silent,
-    /// It is between its first byte and its first response.
+    /// It waits in the handshake queue, and has cost no CPU time yet.
+    Queued,
+    /// It is between that queue, or its first byte, and its first response.
     Opening,
     /// It makes short requests.
     Requesting,
@@ -41,44 +54,54 @@ type Candidates = BTreeMap<(Instant, u64), CancellationToken>;
 /// The connections of one server, by [`ConnectionClass`].
 pub(crate) struct EvictionQueue {
     max_connections: usize,
+    flood_grace_period: Duration,
     classes: [Mutex<Candidates>; Uploading as usize + 1],
     long_response_admission: Mutex<()>,
     next_sequence_number: AtomicU64,
 }
 
 impl EvictionQueue {
-    pub(crate) fn new(max_connections: usize) -> Self {
+    pub(crate) fn new(max_connections: usize, has_handshake_queue: bool) -> Self {
         Self {
             max_connections,
+            flood_grace_period: FLOOD_GRACE_PERIOD * u32::from(has_handshake_queue),
             classes: Default::default(),
             long_response_admission: Mutex::default(),
             next_sequence_number: AtomicU64::default(),
         }
     }
 
-    /// Evicts one connection, if any may be.
-    pub(crate) fn evict_connection(&self) {
-        if let Some(class) = self.select_class()
-            && let Some((_, evicted)) = self.lock_class(class).pop_first()
-        {
-            evicted.cancel();
-        }
+    /// Evicts one connection. Returns `false` if none may be.
+    pub(crate) fn evict_connection(&self) -> bool {
+        let oldest = (self.select_class()).and_then(|class| self.lock_class(class).pop_first());
+        oldest.map(|(_, evicted)| evicted.cancel()).is_some()
     }
 
-    /// A grace period protects a connection only while its class is small.
+    /// A whole grace period protects a connection only while its class is small.
     fn select_class(&self) -> Option<ConnectionClass> {
         let count_connections = |&class: &ConnectionClass| self.lock_class(class).len();
-        let has_overdue = |&class: &ConnectionClass| {
-            (self.lock_class(class).keys().next()).is_some_and(|key| key.0 <= Instant::now())
+        let is_flood =
+            |class| count_connections(&class) > MIN_FLOOD_SIZE.max(self.max_connections / 16);
+        let is_due_within = |class, duration| {
+            (self.lock_class(class).keys().next())
+                .is_some_and(|key| key.0 <= Instant::now() + duration)
         };
+        let has_overdue = |&class: &ConnectionClass| is_due_within(class, Duration::ZERO);
+        // The CPU is the limit then, so an idle connection is worth more than one that needs a handshake.
+        if is_flood(Queued) {
+            return Some(Queued);
+        }
         if has_overdue(&WaitingForPeer) {
             return Some(WaitingForPeer);
         }
         let largest = [Opening, Requesting, Silent]
             .into_iter()
             .max_by_key(count_connections)?;
-        if count_connections(&largest) > MIN_FLOOD_SIZE.max(self.max_connections / 16) {
-            return Some(largest);
+        if is_flood(largest) {
+            let shortening = BUSY_GRACE_PERIOD - self.flood_grace_period;
+            return [largest, Silent, Requesting, Opening]
+                .into_iter()
+                .find(|&class| is_flood(class) && is_due_within(class, shortening));
         }
         if count_connections(&LongResponse) > self.count_protected_long_responses() {
             return Some(LongResponse);

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -31,14 +32,45 @@ const BACKGROUND_PASS_TIMEOUT: Duration = Duration::from_millis(25);
 /// A peer that has waited this long for its handshake may be kept out.
 const MIN_BACKLOG_WAIT: Duration = Duration::from_secs(1);
 
-/// A request has this extension while the server has too little CPU time for all new connections.
+/// A request has this extension while the server has too little CPU time, or too few slots, for all new connections.
 #[derive(Clone, Copy)]
 pub struct HandshakeBacklog;
+
+/// Where a peer is. Health checks and requests for metrics come from a private network, and only their address
+/// distinguishes them from devices before a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerNetwork {
+    Private,
+    Public,
+}
+
+impl PeerNetwork {
+    pub(crate) fn from_address(address: IpAddr) -> Self {
+        let is_private = match address.to_canonical() {
+            IpAddr::V4(address) => {
+                address.is_private() || address.is_loopback() || address.is_link_local()
+            }
+            IpAddr::V6(address) => {
+                address.is_unique_local()
+                    || address.is_loopback()
+                    || address.is_unicast_link_local()
+            }
+        };
+        if is_private {
+            Self::Private
+        } else {
+            Self::Public
+        }
+    }
+}
 
 /// The connections that have sent their first bytes. `max_connections` bounds their count.
 #[derive(Default)]
 pub(crate) struct HandshakeQueue {
-    waiters: Mutex<Waiters>,
+    /// By [`PeerNetwork`]. The two queues get alternate turns.
+    waiters: [Mutex<Waiters>; 2],
+    /// When a connection was last closed for lack of a slot.
+    refused_at: Mutex<Option<Instant>>,
     added: Notify,
 }
 
@@ -50,16 +82,29 @@ struct Waiters {
 
 impl HandshakeQueue {
     /// Returns when the handshake on `socket` may start. Fails as soon as the peer has closed it.
-    pub(crate) async fn wait_for_turn(&self, socket: &TcpStream) -> io::Result<()> {
+    pub(crate) async fn wait_for_turn(
+        &self,
+        socket: &TcpStream,
+        network: PeerNetwork,
+    ) -> io::Result<()> {
         tokio::select! {
             biased;
             () = wait_for_close(socket) => Err(io::ErrorKind::UnexpectedEof.into()),
-            () = self.wait_in_queue() => Ok(()),
+            () = self.wait_in_queue(network) => Ok(()),
         }
     }
 
     pub(crate) fn find_backlog(&self) -> Option<HandshakeBacklog> {
-        (self.waiters.lock().measure_longest_wait() >= MIN_BACKLOG_WAIT).then_some(HandshakeBacklog)
+        let has_long_wait =
+            |waiters: &Mutex<Waiters>| waiters.lock().measure_longest_wait() >= MIN_BACKLOG_WAIT;
+        let has_refused =
+            (self.refused_at.lock()).is_some_and(|time| time.elapsed() < MIN_BACKLOG_WAIT);
+        (has_refused || self.waiters.iter().any(has_long_wait)).then_some(HandshakeBacklog)
+    }
+
+    /// Notes that a connection was closed for lack of a slot.
+    pub(crate) fn record_refusal(&self) {
+        *self.refused_at.lock() = Some(Instant::now());
     }
 
     /// Gives the turns. It never returns, and must be a task of the connections' runtime.
@@ -72,9 +117,12 @@ impl HandshakeQueue {
         background: Option<Handle>,
     ) {
         let worker_count = Handle::current().metrics().num_workers();
+        let mut queues = self.waiters.iter().cycle();
+        let mut give_turn =
+            || (queues.by_ref().take(self.waiters.len())).any(|waiters| waiters.lock().give_turn());
         loop {
             let turn_count = worker_count.max(responses.count_turns() / RESPONSES_PER_HANDSHAKE);
-            if (0..turn_count).take_while(|_| self.give_turn()).count() == 0 {
+            if (0..turn_count).take_while(|_| give_turn()).count() == 0 {
                 self.added.notified().await;
                 continue;
             }
@@ -87,30 +135,30 @@ impl HandshakeQueue {
         }
     }
 
-    async fn wait_in_queue(&self) {
+    async fn wait_in_queue(&self, network: PeerNetwork) {
+        let waiters = &self.waiters[network as usize];
         let (sender, receiver) = oneshot::channel();
         let id = {
-            let waiters = &mut *self.waiters.lock();
+            let waiters = &mut *waiters.lock();
             waiters.next_id += 1;
             (waiters.by_id).insert(waiters.next_id, (Instant::now(), sender));
             waiters.next_id
         };
-        let _guard = scopeguard::guard((), |()| drop(self.waiters.lock().by_id.remove(&id)));
+        let _guard = scopeguard::guard((), |()| drop(waiters.lock().by_id.remove(&id)));
         self.added.notify_one();
         let _sender_is_dropped = receiver.await;
-    }
-
-    /// Returns `false` if no connection waits.
-    fn give_turn(&self) -> bool {
-        let mut waiters = self.waiters.lock();
-        match waiters.measure_longest_wait() > MAX_ORDERED_WAIT {
-            true => waiters.by_id.pop_last().is_some(),
-            false => waiters.by_id.pop_first().is_some(),
-        }
     }
 }
 
 impl Waiters {
+    /// Returns `false` if no connection waits.
+    fn give_turn(&mut self) -> bool {
+        match self.measure_longest_wait() > MAX_ORDERED_WAIT {
+            true => self.by_id.pop_last().is_some(),
+            false => self.by_id.pop_first().is_some(),
+        }
+    }
+
     fn measure_longest_wait(&self) -> Duration {
         (self.by_id.values().next()).map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
@@ -142,7 +190,33 @@ mod tests {
     use tokio::runtime::Builder;
     use tokio::time::advance;
 
+    use super::PeerNetwork::{Private, Public};
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_health_check_does_not_wait_behind_devices() {
+        let (queue, order) = (HandshakeQueue::default(), RefCell::new(Vec::new()));
+        let wait_for_turn = async |address: &str| {
+            let network = PeerNetwork::from_address(address.parse().unwrap());
+            queue.wait_in_queue(network).await;
+            order.borrow_mut().push(network);
+        };
+        let devices = ["192.0.2.1", "2001:db8::1", "::ffff:192.0.2.1"];
+        let addresses = [
+            devices,
+            ["10.0.0.1", "fd00::1", "::ffff:127.0.0.1"],
+            devices,
+        ];
+        let mut waiting = join_all(addresses.into_iter().flatten().map(wait_for_turn));
+        assert!(poll!(&mut waiting).is_pending());
+        let responses = LowPriorityQueue::new();
+        let mut dispatching = Box::pin(queue.dispatch_turns(&responses, None));
+        for _ in 0..6 {
+            assert!(poll!(&mut dispatching).is_pending());
+            assert!(poll!(&mut waiting).is_pending());
+        }
+        assert_eq!(*order.borrow(), [Private, Public].repeat(3));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_pass_has_one_turn_and_a_standing_queue_serves_the_newest_first() {
@@ -153,7 +227,7 @@ mod tests {
         ] {
             let (queue, order) = (HandshakeQueue::default(), RefCell::new(Vec::new()));
             let wait_for_turn = async |index| {
-                queue.wait_in_queue().await;
+                queue.wait_in_queue(Public).await;
                 order.borrow_mut().push(index);
             };
             let mut waiting = join_all((0..3).map(wait_for_turn));
@@ -185,13 +259,13 @@ mod tests {
         build_runtime().block_on(async {
             let serving = async {
                 tokio::join!(
-                    join_all((0..10).map(|_| queue.wait_in_queue())),
+                    join_all((0..10).map(|_| queue.wait_in_queue(Public))),
                     queue.dispatch_turns(&responses, Some(background.handle().clone())),
                 )
             };
             let mut serving = Box::pin(serving);
             let _elapsed = timeout(BACKGROUND_PASS_TIMEOUT * 5 / 2, &mut serving).await;
-            assert_eq!(queue.waiters.lock().by_id.len(), 7);
+            assert_eq!(queue.waiters[Public as usize].lock().by_id.len(), 7);
         });
     }
 
@@ -217,10 +291,10 @@ mod tests {
         peer.write_all(b"hello").await.unwrap();
         socket.peek(&mut [0]).await.unwrap();
         let queue = HandshakeQueue::default();
-        let mut waiting = queue.wait_for_turn(&socket).boxed();
+        let mut waiting = queue.wait_for_turn(&socket, Public).boxed();
         assert!(poll!(&mut waiting).is_pending());
         drop(peer);
         assert!(waiting.await.is_err());
-        assert!(!queue.give_turn());
+        assert!(!queue.waiters[Public as usize].lock().give_turn());
     }
 }

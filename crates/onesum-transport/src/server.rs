@@ -16,9 +16,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::connection::ConnectionHandler;
+use crate::connection::{ConnectionHandler, needs_handshake_queue};
 use crate::eviction::{EvictionQueue, Evictor};
-use crate::handshake_queue::HandshakeQueue;
+use crate::handshake_queue::{HandshakeQueue, PeerNetwork};
 use crate::low_priority::LowPriorityQueue;
 use crate::revoked_certificates::RevokedCertificates;
 use crate::{ServerTls, TlsAcceptor, TransportError};
@@ -32,6 +32,7 @@ const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Eviction starts while this many slots are still free. An evicted connection returns its slot only
 /// when its task next runs, and waiting for that would allow one accept per pass over the run queue.
+/// If none can be evicted, these slots are left to health checks and other private peers.
 const MAX_SPARE_SLOT_COUNT: usize = 256;
 
 /// How long an idle thread for blocking work lives. Tokio wakes idle threads in rotation, so at its
@@ -46,7 +47,7 @@ pub struct ServerConfig {
     pub listen: SocketAddr,
     /// The server's TLS identity; `None` serves plain HTTP.
     pub tls: Option<ServerTls>,
-    /// At this many connections, a new one replaces one that is not uploading, or else waits.
+    /// At this many connections, a new one replaces one that is not uploading, or else waits or is closed.
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
 }
@@ -90,6 +91,10 @@ impl Server {
             cause,
         };
         let listener = bind_listener(config.listen).map_err(map_error)?;
+        let eviction_queue = EvictionQueue::new(
+            config.max_connections,
+            needs_handshake_queue(acceptor.as_ref()),
+        );
         Ok(Self {
             local_address: listener.local_addr().map_err(map_error)?,
             listener,
@@ -97,7 +102,7 @@ impl Server {
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
-            eviction_queue: Arc::new(EvictionQueue::new(config.max_connections)),
+            eviction_queue: eviction_queue.into(),
             background_runtime: None,
             spare_slot_count: MAX_SPARE_SLOT_COUNT.min(config.max_connections / 16),
         })
@@ -166,11 +171,13 @@ impl Server {
                 .await;
         }));
         let connections = TaskTracker::new();
-        while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {
+        let accept_socket =
+            || shutdown.run_until_cancelled(self.accept_socket(&handler.handshake_queue));
+        while let Some((socket, network, slot)) = accept_socket().await {
             let handler = Arc::clone(&handler);
             let evictor = Evictor::new(Arc::clone(&self.eviction_queue));
             let serving = Box::pin(async move {
-                handler.serve_tcp_stream(socket, evictor).await;
+                handler.serve_tcp_stream(socket, network, evictor).await;
                 drop(slot);
             });
             // A child token has its own lock, so connections do not contend when they poll it.
@@ -205,12 +212,20 @@ impl Server {
             .map_err(|error| TransportError::Runtime(error.into()))
     }
 
-    async fn accept_socket(&self) -> (TcpStream, OwnedSemaphorePermit) {
+    async fn accept_socket(
+        &self,
+        queue: &HandshakeQueue,
+    ) -> (TcpStream, PeerNetwork, OwnedSemaphorePermit) {
         loop {
             match self.listener.accept().await {
-                Ok((socket, _)) => {
-                    if socket.set_nodelay(true).is_ok() {
-                        return (socket, self.acquire_slot().await);
+                Ok((socket, address)) => {
+                    let network = PeerNetwork::from_address(address.ip());
+                    match self.acquire_slot(network).await {
+                        Some(slot) if socket.set_nodelay(true).is_ok() => {
+                            return (socket, network, slot);
+                        }
+                        Some(_) => {}
+                        None => queue.record_refusal(),
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -224,14 +239,21 @@ impl Server {
         }
     }
 
-    async fn acquire_slot(&self) -> OwnedSemaphorePermit {
+    /// Returns `None` if a connection must be closed before its handshake. Behind a wait for a slot, every device
+    /// in the listen queue would get its handshake just as it gives up.
+    async fn acquire_slot(&self, network: PeerNetwork) -> Option<OwnedSemaphorePermit> {
         loop {
-            if self.slots.available_permits() <= self.spare_slot_count {
-                self.eviction_queue.evict_connection();
+            let free_count = self.slots.available_permits();
+            if free_count <= self.spare_slot_count
+                && !self.eviction_queue.evict_connection()
+                && needs_handshake_queue(self.acceptor.as_ref())
+                && (free_count == 0 || network == PeerNetwork::Public)
+            {
+                return None;
             }
             let acquisition = Arc::clone(&self.slots).acquire_owned();
             if let Ok(slot) = timeout(ACCEPT_RETRY_INTERVAL, acquisition).await {
-                return slot.expect("the semaphore is never closed");
+                return Some(slot.expect("the semaphore is never closed"));
             }
         }
     }

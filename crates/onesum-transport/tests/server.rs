@@ -195,6 +195,53 @@ async fn idle_connections_are_evicted_and_an_active_upload_is_not() {
     assert!(read_response(upload).await.ends_with("body"));
 }
 
+/// The clock stands still, so that no grace period ends before the test advances it.
+#[tokio::test(start_paused = true)]
+async fn at_the_limit_a_finished_handshake_is_used_before_another_starts() {
+    const MAX_CONNECTIONS: usize = 64;
+    // A paused clock does not advance by itself while a blocking task runs.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+    fs::write(
+        directory.path().join("authority.pem"),
+        authority.certificate_pem(),
+    )
+    .unwrap();
+    let identity = write_identity(
+        directory.path(),
+        "server",
+        &authority,
+        CertificateUsage::Server,
+    );
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(identity.load().unwrap()));
+    let tls = ServerTls {
+        certificate: identity.certificate,
+        private_key: identity.private_key,
+        client_authority: None,
+    };
+    let server = start_server(Some(tls), MAX_CONNECTIONS).await;
+    let connect = async || {
+        let socket = TcpStream::connect(server.address).await?;
+        connector.connect(server.address.ip().into(), socket).await
+    };
+
+    let mut streams = Vec::new();
+    for _ in 0..3 * MAX_CONNECTIONS {
+        streams.extend(connect().await);
+    }
+    assert_eq!(streams.len(), MAX_CONNECTIONS);
+    for stream in &mut streams {
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+    }
+    assert!(connect().await.is_err());
+    tokio::time::advance(Duration::from_secs(2)).await;
+    connect().await.unwrap();
+}
+
 #[tokio::test]
 async fn long_response_keeps_its_length_and_content() {
     let server = start_server(None, 8).await;
