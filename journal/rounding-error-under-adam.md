@@ -25,11 +25,24 @@ The second condition covers small updates: nothing is removed if the removed flo
 
 The rule is part of the lineage's arithmetic, and so of its version. It does not apply to `FedAvg`, for which the error is small and has no bias, or to a schema with noise.
 
+## The residual
+
+One mean cannot tell a dense change below `(50 / s) ^ 0.25` deviations, in `s` floats, from none, so such a tensor [never moved](bugs/adam-freezes-dense-tensor.md). The removed floats now add up in a residual.
+After `k` rounds its error has `sqrt(k)` deviations, while a steady change has grown `k` times. The question was when to apply it.
+
+| Option | Result |
+|---|---|
+| Test the mean of a tensor's floats in one round | It passes a test in which all changes have one sign, and no real model. |
+| Add the residual to the next mean, and apply the same rule | The sum of squares also grows with a few steady changes. If 1% of a million floats change by 0.3 deviations, the tensor counts as dense after 8 rounds, and its untouched rows take a whole step. |
+| Apply only each float beyond five deviations of the residual | Untouched floats stay, but a change of 0.1 deviations waits about 2,500 rounds. |
+| **That, and the whole residual once under 30% of its floats are within one deviation** | Chosen. The error alone leaves 68% there, so more than half of the floats must have changed. A change of 0.1 deviations is applied after about 230 rounds, and one of 0.3 after about 25. |
+
+The figures are derived, and only the chosen option was run. A checkpoint grows by 8 bytes for each float of a sparse tensor, from 24.
+
 ## Limits
 
 - A tensor that has both untouched floats and many changes near the error keeps its error. Only more `value_bits` separate those.
-- A dense tensor of `s` floats counts as sparse if its change is below `(50 / s) ^ 0.25` deviations: 0.28 for 8,192 floats, and 0.07 for 2,000,000. With many floats beyond the threshold, the bound rises to at most 0.7. Beside a tensor with a large change, it then gets no step.
-- In a sparse tensor, a true mean below five deviations gives no step. For the round above, that is one member's change of 0.015.
+- A change below the threshold is late: by about `(5 / z) ^ 2` rounds for `z` deviations in a sparse tensor, and by `(1.5 / z) ^ 2` if every float has such a change. A change that is not repeated stays in the residual, unless it is beyond the threshold.
 
 ## The loss
 

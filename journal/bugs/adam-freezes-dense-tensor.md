@@ -8,7 +8,9 @@
 
 **Fix.** The excess over the error alone must also be within five standard errors, plus one changed float for each float beyond the threshold.
 
-**Cost.** None in speed. The range is narrower, but not empty: a change that one round's mean square cannot distinguish from the error still gives no step. The linked entry has the bound.
-**Still open:** that range. Carrying the removed values into the next round's mean would end it, since a steady change outgrows the error. That needs another model-sized array in each checkpoint, and was not built.
+That left a narrower range without a step: a change that one round cannot distinguish from the error. So the removed floats now add up in a [residual](../rounding-error-under-adam.md#the-residual), which is applied once the change has outgrown the error.
 
-**Test.** `a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change` in `onesum-training`, and the expected failure beside it.
+**Cost.** The trainer and its checkpoint hold 8 more bytes for each float of a sparse tensor. Such a change is late: at 0.1 deviations, by about 230 rounds.
+
+**Test.** `a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change`, `a_dense_change_far_below_the_error_moves_its_tensor_beside_a_large_change` and `a_steady_sparse_change_within_the_threshold_moves_only_its_weights` in `onesum-training`.
+The second had one round and changes of one sign while it was an expected failure. It now has 255 rounds and both signs, which one round cannot detect, and the same least step for each round.

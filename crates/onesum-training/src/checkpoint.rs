@@ -6,9 +6,10 @@ use onesum_protocol::{Digest, ModelDigest};
 use crate::archive::{Event, Step};
 use crate::replay::State;
 use crate::reshape::{ReshapeDigests, ReshapeState};
+use crate::rounding_error::Residuals;
 
 /// A new layout of the state needs a new context.
-const CONTEXT: &str = "onesum v3 training checkpoint";
+const CONTEXT: &str = "onesum v4 training checkpoint";
 const VERSION_2_CONTEXT: &str = "onesum v2 training checkpoint";
 
 /// The digests of the initial schema and of the initial model, which a checkpoint's digest covers.
@@ -42,8 +43,8 @@ fn hash_state(context: &'static str, origin: Origin, state_digest: Digest) -> Di
     Digest::hash_in_context(context, &(origin, state_digest))
 }
 
-/// Version 2 had only the latest pending reshape.
-fn convert_version_2(state: State<Option<ReshapeDigests>>, steps: &[Step]) -> Option<State> {
+/// Version 2 had only the latest pending reshape, and no residuals.
+fn convert_version_2(state: State<Option<ReshapeDigests>, ()>, steps: &[Step]) -> Option<State> {
     let events = steps
         .get(..state.step_count)?
         .iter()
@@ -67,5 +68,6 @@ fn convert_version_2(state: State<Option<ReshapeDigests>>, steps: &[Step]) -> Op
         schema_digest: state.schema_digest,
         model_digests: state.model_digests,
         weights: state.weights,
+        residuals: Residuals::default(),
     })
 }

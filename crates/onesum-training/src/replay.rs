@@ -14,6 +14,7 @@ use crate::archive::{Archive, Event, Manifest, Step, build_outcome_name, build_s
 use crate::checkpoint::{Origin, decode_checkpoint, encode_checkpoint};
 use crate::publication::ModelFiles;
 use crate::reshape::{PendingReshape, ReshapeDigests, ReshapeState, reshape_model};
+use crate::rounding_error::Residuals;
 use crate::weights::Weights;
 use crate::{LineageError, Optimizer, Publication};
 
@@ -40,7 +41,7 @@ struct VerifiedSum {
 
 /// Everything that the events so far determine.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct State<Reshapes = ReshapeState> {
+pub(crate) struct State<Reshapes = ReshapeState, Removed = Residuals> {
     pub(crate) step_count: usize,
     pub(crate) sum_count: u64,
     pub(crate) next_round: Option<RoundNumber>,
@@ -54,6 +55,7 @@ pub(crate) struct State<Reshapes = ReshapeState> {
     /// Those of the initial model and of each step's published one, also under a pending reshape.
     pub(crate) model_digests: BTreeSet<[u8; 32]>,
     pub(crate) weights: Weights,
+    pub(crate) residuals: Removed,
 }
 
 impl Replay {
@@ -82,6 +84,7 @@ impl Replay {
                 reshapes: ReshapeState::default(),
                 model_digests: [model.digest().0].into(),
                 weights: Weights::from_model(&schema, &model)?,
+                residuals: Residuals::default(),
             },
             origin: (schema.digest(), model.digest()),
             current: ModelFiles::new(schema, model),
@@ -187,7 +190,8 @@ impl Replay {
         if mean.total_weight == 0 {
             return;
         }
-        state.weights.apply_mean(&state.optimizer, mean, |name| {
+        let residuals = &mut state.residuals;
+        (state.weights).apply_mean(&state.optimizer, mean, residuals, |name| {
             removes_error
                 .then_some(schema)?
                 .estimate_rounding_deviation(

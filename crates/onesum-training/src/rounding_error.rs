@@ -1,9 +1,15 @@
 //! Removes the rounding error from the floats of a mean that no member has changed.
 //!
 //! The rotation gives every float the same small error, which an optimizer that normalizes each change would scale to
-//! a whole step. `spec/lineage.md` defines the rule, and `journal/rounding-error-under-adam.md` derives it.
+//! a whole step. What is removed accumulates in a residual, in which a steady change outgrows the error and is then
+//! applied. `spec/lineage.md` defines the rule, and `journal/rounding-error-under-adam.md` derives it.
 //!
 //! Invariant: each sum has a fixed order, so every machine computes the same bits.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The rounding error exceeds this many deviations in one of 1.7 million floats.
 const THRESHOLD_DEVIATION_COUNT: f64 = 5.0;
@@ -11,6 +17,24 @@ const THRESHOLD_DEVIATION_COUNT: f64 = 5.0;
 /// The mean square of the floats within the threshold, in variances, up to which they count as unchanged. It is 1 for
 /// the error alone, and 8.3 for a dense change.
 const MAX_MEAN_SQUARE: f64 = 1.5;
+
+/// The share of a residual's floats that the error alone leaves within one deviation.
+const UNCHANGED_CENTRAL_SHARE: f64 = 0.68;
+
+/// A share within one deviation below this shows that more than half of the floats have changed.
+const MAX_DENSE_CENTRAL_SHARE: f64 = 0.3;
+
+/// The residual of each tensor from which the latest mean has lost floats, by name.
+pub(crate) type Residuals = BTreeMap<String, Residual>;
+
+/// The sum of the floats that successive means of one tensor have lost.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Residual {
+    shape: Vec<usize>,
+    values: Vec<f64>,
+    /// The variance of the rounding error in `values`. A float that has since been applied has less.
+    variance: f64,
+}
 
 /// Whether the sum of squares of a tensor's `small_count` floats within the threshold, in variances, is explained by
 /// the error and by at most one changed float for each of the `large_count` floats beyond the threshold.
@@ -20,15 +44,27 @@ fn is_sparse(small_squares: f64, small_count: f64, large_count: f64) -> bool {
     small_squares <= (MAX_MEAN_SQUARE * small_count).min(max_error_squares + max_change_squares)
 }
 
+/// Whether so few of a residual's `count` floats are within one deviation that most must have changed. Unlike a sum
+/// of squares, this count does not grow with the steady change of a few floats.
+fn is_dense(central_count: f64, count: f64) -> bool {
+    // The count of the error alone has a standard deviation below half of the root.
+    let min_error_count =
+        UNCHANGED_CENTRAL_SHARE * count - THRESHOLD_DEVIATION_COUNT / 2.0 * count.sqrt();
+    central_count < min_error_count.min(MAX_DENSE_CENTRAL_SHARE * count)
+}
+
 /// One tensor of a mean, and the standard deviation of its rounding error.
 pub(crate) struct RoundedChange<'a> {
+    pub(crate) name: &'a str,
+    pub(crate) shape: &'a [usize],
     pub(crate) values: &'a mut [f64],
     pub(crate) deviation: f64,
 }
 
-/// Sets the floats within the threshold to zero, in each tensor where they are no larger than the error alone.
+/// Moves the floats within the threshold to `residuals`, in each tensor where they are no larger than the error alone.
 /// `changes` are in ascending order of name.
-pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>) {
+pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>, residuals: &mut Residuals) {
+    let mut previous_residuals = mem::take(residuals);
     let (mut removed_squares, mut kept_squares, mut sparse_changes) = (0.0, 0.0, Vec::new());
     for change in changes {
         let (mut small_count, mut small_squares) = (0.0, 0.0);
@@ -52,11 +88,46 @@ pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>) {
     if removed_squares > kept_squares {
         return;
     }
-    for RoundedChange { values, deviation } in sparse_changes {
-        for value in values {
+    for change in sparse_changes {
+        let mut residual = (previous_residuals.remove(change.name))
+            .filter(|residual| residual.shape == change.shape)
+            .unwrap_or_else(|| Residual::new(&change));
+        residual.take_small_floats(change.values, change.deviation);
+        residual.return_changed_floats(change.values);
+        residuals.insert(change.name.into(), residual);
+    }
+}
+
+impl Residual {
+    fn new(change: &RoundedChange<'_>) -> Self {
+        Self {
+            shape: change.shape.to_vec(),
+            values: vec![0.0; change.values.len()],
+            variance: 0.0,
+        }
+    }
+
+    fn take_small_floats(&mut self, change: &mut [f64], deviation: f64) {
+        self.variance += deviation * deviation;
+        for (residual, value) in self.values.iter_mut().zip(change) {
             if (*value / deviation).abs() <= THRESHOLD_DEVIATION_COUNT {
-                *value = 0.0;
+                *residual += mem::take(value);
             }
+        }
+    }
+
+    /// Moves each float beyond the threshold to `change`, or every float if the residual is dense.
+    fn return_changed_floats(&mut self, change: &mut [f64]) {
+        let deviation = self.variance.sqrt();
+        let central_values = (self.values.iter()).filter(|&value| (value / deviation).abs() <= 1.0);
+        let returns_all = is_dense(central_values.count() as f64, self.values.len() as f64);
+        for (residual, value) in self.values.iter_mut().zip(change) {
+            if returns_all || (*residual / deviation).abs() > THRESHOLD_DEVIATION_COUNT {
+                *value += mem::take(residual);
+            }
+        }
+        if returns_all {
+            self.variance = 0.0;
         }
     }
 }

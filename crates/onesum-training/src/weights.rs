@@ -7,7 +7,7 @@ use onesum_tensors::{DataType, ModelFile, RawTensor, Schema, Tensor, Values, Wei
 
 use crate::optimizer::Moments;
 use crate::reshape::copy_shared_elements;
-use crate::rounding_error::{RoundedChange, remove_rounding_error};
+use crate::rounding_error::{Residuals, RoundedChange, remove_rounding_error};
 use crate::{LineageError, Optimizer};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -119,28 +119,37 @@ impl Weights {
     }
 
     /// Integers, such as counters, take their mean change without `optimizer`. The rounding error is removed from
-    /// each tensor for whose name `estimate_deviation` returns a value.
+    /// each tensor for whose name `estimate_deviation` returns a value, and added to `residuals`.
     pub(crate) fn apply_mean(
         &mut self,
         optimizer: &Optimizer,
         mean: &WeightedMean,
+        residuals: &mut Residuals,
         estimate_deviation: impl Fn(&str) -> Option<f64>,
     ) {
-        let mut changes = BTreeMap::from_iter(
-            (mean.tensors.iter())
-                .map(|tensor| (&tensor.name, Elements::from_values(&tensor.values))),
-        );
-        let rounded_changes = changes
-            .iter_mut()
-            .filter_map(|(name, change)| match change {
-                Elements::Floats(values) => {
-                    estimate_deviation(name).map(|deviation| RoundedChange { values, deviation })
-                }
-                Elements::Integers(_) => None,
-            });
-        remove_rounding_error(rounded_changes.collect());
+        let mut changes = BTreeMap::from_iter((mean.tensors.iter()).map(|tensor| {
+            (
+                &tensor.name,
+                (&tensor.shape, Elements::from_values(&tensor.values)),
+            )
+        }));
+        let rounded_changes =
+            changes
+                .iter_mut()
+                .filter_map(|(name, (shape, change))| match change {
+                    Elements::Floats(values) => {
+                        estimate_deviation(name).map(|deviation| RoundedChange {
+                            name,
+                            shape,
+                            values,
+                            deviation,
+                        })
+                    }
+                    Elements::Integers(_) => None,
+                });
+        remove_rounding_error(rounded_changes.collect(), residuals);
         for (header, elements, moments) in &mut self.trained {
-            let change = changes.remove(&header.name);
+            let change = changes.remove(&header.name).map(|(_, change)| change);
             match (
                 elements,
                 change.expect("the mean has the schema of the weights"),

@@ -1,5 +1,7 @@
 //! `FedAdam` on the mean of coarsely rounded updates, which has an error in every float.
 
+use std::path::Path;
+
 use onesum_protocol::SigningKey;
 
 use super::*;
@@ -14,6 +16,17 @@ fn compute_steps(change: &[f64]) -> Vec<f64> {
 
 /// Like [`compute_steps`], with `bias_change` as the change of a second tensor.
 fn compute_steps_with_bias(change: &[f64], bias_change: f64) -> Vec<f64> {
+    train_rounds(change, bias_change, 1, |_| ())
+}
+
+/// Returns the sum of each weight's steps in `round_count` rounds. Halfway, the trainer restarts, and
+/// `prepare_restart` gets its directory.
+fn train_rounds(
+    change: &[f64],
+    bias_change: f64,
+    round_count: u8,
+    prepare_restart: impl Fn(&Path),
+) -> Vec<f64> {
     let text = json!({"version": 3, "value_bits": 9, "max_weight": 1, "clip": 1, "clip_norm": 1, "noise_multiplier": 0,
         "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]},
             {"name": "bias", "dtype": "float64", "shape": [1]}]});
@@ -26,25 +39,32 @@ fn compute_steps_with_bias(change: &[f64], bias_change: f64) -> Vec<f64> {
         "",
     )
     .unwrap();
-    let (change, mut sum) = (
-        [
-            Tensor::new("weights", [LENGTH], change),
-            Tensor::new("bias", [1], vec![bias_change]),
-        ],
-        vec![0; schema.dimension()],
-    );
-    for index in 0..100 {
-        let key = SigningKey::from_seed(&[index; 32]);
-        let update = schema
-            .encode(&change, 1, &key, Model::Digest(model.digest()))
-            .unwrap();
-        (sum.iter_mut().zip(&update.values)).for_each(|(sum, &value)| *sum += i64::from(value));
-    }
+    let change = [
+        Tensor::new("weights", [LENGTH], change),
+        Tensor::new("bias", [1], vec![bias_change]),
+    ];
     let directory = TempDir::new().unwrap();
-    let mut training = Training::open(directory.path(), &schema, None, Some(&model)).unwrap();
+    let open_training = || Training::open(directory.path(), &schema, None, Some(&model)).unwrap();
+    let mut training = open_training();
     training.record_configuration(ADAM, "").unwrap();
     training.record_start(RoundNumber::FIRST).unwrap();
-    (training.record_simulated_sum(RoundNumber::FIRST, &sum, 100, model.digest())).unwrap();
+    for round_index in 0..round_count {
+        if round_index == round_count / 2 {
+            drop(training);
+            prepare_restart(directory.path());
+            training = open_training();
+        }
+        let mut sum = vec![0; schema.dimension()];
+        for index in 0..100 {
+            let mut seed = [index; 32];
+            seed[0] ^= round_index;
+            let key = SigningKey::from_seed(&seed);
+            let update = (schema.encode(&change, 1, &key, Model::Digest(model.digest()))).unwrap();
+            (sum.iter_mut().zip(&update.values)).for_each(|(sum, &value)| *sum += i64::from(value));
+        }
+        let round = RoundNumber::FIRST.advance_by(round_index.into());
+        (training.record_simulated_sum(round, &sum, 100, model.digest())).unwrap();
+    }
     let Values::Float32(weights) = read_values(training.model(), "weights") else {
         unreachable!()
     };
@@ -90,15 +110,38 @@ fn a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change() {
     assert!(mean_step > 0.3, "the mean step is {mean_step}");
 }
 
-/// Known issue: With `FedAdam`, a tensor does not move while its mean change stays below 0.07 to 0.7 deviations of the rounding error, beside a tensor with a large change.
-/// Remedy: Raise `value_bits`, or use `FedAvg`.
+/// Returns a change of `magnitude` with alternating signs in every `stride`-th weight.
+fn build_change(magnitude: f64, stride: usize) -> Vec<f64> {
+    Vec::from_iter((0..LENGTH).map(|index| match index % (2 * stride) {
+        0 => magnitude,
+        remainder if remainder == stride => -magnitude,
+        _ => 0.0,
+    }))
+}
+
+/// The change is 0.1 deviations of the error, which no single mean can tell from none. Its sum over 230 rounds can.
 #[test]
-#[should_panic(expected = "known issue: the change gave no step")]
 fn a_dense_change_far_below_the_error_moves_its_tensor_beside_a_large_change() {
-    let steps = compute_steps_with_bias(&[1.3e-5; LENGTH], 0.9);
-    let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
-    assert!(
-        mean_step > 0.02,
-        "known issue: the change gave no step: {mean_step}"
-    );
+    const ROUND_COUNT: u8 = 255;
+    let change = build_change(1.3e-5, 1);
+    let steps = train_rounds(&change, 0.9, ROUND_COUNT, |_| ());
+    let directed_steps = (steps.iter().zip(&change)).map(|(step, change)| step * change.signum());
+    let mean_step = directed_steps.sum::<f64>() / LENGTH as f64 / f64::from(ROUND_COUNT);
+    assert!(mean_step > 0.02, "the mean step is {mean_step}");
+}
+
+/// The change is 1.5 deviations in one of 100 weights. A restart without a checkpoint rebuilds the residuals.
+#[test]
+fn a_steady_sparse_change_within_the_threshold_moves_only_its_weights() {
+    let change = build_change(2e-4, 100);
+    let steps = train_rounds(&change, 0.9, 40, |_| ());
+    for (index, (&step, &change)) in steps.iter().zip(&change).enumerate() {
+        let is_expected = match change == 0.0 {
+            true => step == 0.0,
+            false => step * change.signum() > 1.0,
+        };
+        assert!(is_expected, "weight {index} has moved by {step}");
+    }
+    let remove_checkpoint = |path: &Path| fs::remove_file(path.join("checkpoint.bin")).unwrap();
+    assert_eq!(train_rounds(&change, 0.9, 40, remove_checkpoint), steps);
 }
