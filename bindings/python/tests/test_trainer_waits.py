@@ -50,16 +50,6 @@ def start_step(
     return start_thread(record_step)
 
 
-def is_schema_served(cluster: onesum.LocalCluster, task_name: str) -> bool:
-    """An aggregator may serve a task's earlier specs for half a second after a reshape."""
-    try:
-        for url in cluster.client.urls:
-            onesum.Client(cluster.trust_path, [url], task=task_name)._check_schema(SCHEMA)
-    except onesum.SchemaMismatchError:
-        return False
-    return True
-
-
 def test_a_trainer_of_a_named_task_starts_during_an_outage(
     cluster: onesum.LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -82,6 +72,20 @@ def test_a_trainer_of_a_named_task_starts_during_an_outage(
     assert client.trust.task_id == task_id
 
 
+def test_every_aggregator_serves_a_reshape_once_it_has_returned(
+    cluster: onesum.LocalCluster,
+) -> None:
+    cluster.create_task("reshaped", onesum.Schema(MODEL, clip=2, max_weight=1, noise_multiplier=0))
+    clients = [
+        onesum.Client(cluster.trust_path, [url], task="reshaped") for url in cluster.client.urls
+    ]
+    for client in clients:
+        client.fetch_schedule()
+    cluster.client.reshape_task("reshaped", SCHEMA)
+    for client in clients:
+        client._check_schema(SCHEMA)
+
+
 def test_a_trainer_names_the_idle_rounds_before_its_schema(
     cluster: onesum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -92,7 +96,6 @@ def test_a_trainer_names_the_idle_rounds_before_its_schema(
     )
     client.fetch_open_round()
     assert cluster.client.reshape_task("idle", SCHEMA).first_round_number == 9
-    wait_until(lambda: is_schema_served(cluster, "idle"))
     with pytest.raises(onesum.LineageError, match="`onesum close` for rounds 1 to 8"):
         start_step(client, tmp_path).result(60)
     for _ in range(8):

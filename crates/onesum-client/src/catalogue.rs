@@ -2,8 +2,8 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::{
-    CATALOGUE_PATH, Catalogue, MAX_SCHEMA_BYTES, TaskChange, TaskEntry, build_entry_path,
-    build_schema_path,
+    CATALOGUE_PATH, Catalogue, MAX_ENTRY_AGE, MAX_SCHEMA_BYTES, TaskChange, TaskEntry,
+    build_entry_path, build_schema_path,
 };
 use onesum_protocol::{FIRST_TASK_NAME, Signed, SigningKey, TaskId, TaskRequest, check_task_name};
 
@@ -96,7 +96,8 @@ impl Client {
     }
 
     /// Gives a task a new spec, from the next round that is described, which is eight rounds after the first
-    /// without an outcome. An option that is not set keeps its value.
+    /// without an outcome. An option that is not set keeps its value. It returns once no aggregator can serve
+    /// the task without that spec.
     pub async fn reshape_task(
         &self,
         name: &str,
@@ -127,13 +128,10 @@ impl Client {
                     .iter()
                     .any(|one| one.definition.spec == expected)
         };
-        self.send_change(
-            TaskRequest::Reshape { task_id, spec },
-            options,
-            delegate_key,
-            has_effect,
-        )
-        .await
+        let request = TaskRequest::Reshape { task_id, spec };
+        let entry = (self.send_change(request, options, delegate_key, has_effect)).await?;
+        tokio::time::sleep(MAX_ENTRY_AGE).await;
+        Ok(entry)
     }
 
     /// Makes a task's open round its last with uploads. Its results remain available.

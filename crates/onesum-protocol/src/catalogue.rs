@@ -2,12 +2,17 @@
 //!
 //! No reply is signed. A certified descriptor binds the id, the spec and the name of a [`TaskDefinition`].
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{RoundNumber, RoundSettings, Signed, TaskDefinition, TaskId, TaskRequest};
 
 /// `GET` returns the [`Catalogue`]. `POST` takes a [`TaskChange`], and returns a [`TaskEntry`].
 pub const CATALOGUE_PATH: &str = "/catalogue";
+
+/// The longest time for which an aggregator serves a task's entry from before a change.
+pub const MAX_ENTRY_AGE: Duration = Duration::from_millis(500);
 
 /// `GET` returns the replicas' latest state and the tasks' records, which the owners keep for a recovery.
 pub const TASK_HISTORY_PATH: &str = "/task-history";

@@ -1,11 +1,12 @@
 //! The catalogue as devices read it, and a delegate's requests.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::catalogue::{Catalogue, TaskChange, TaskEntry, TaskPhase, TaskVersion};
+use onesum_protocol::catalogue::{
+    Catalogue, MAX_ENTRY_AGE, TaskChange, TaskEntry, TaskPhase, TaskVersion,
+};
 use onesum_protocol::{
     Digest, FIRST_TASK_NAME, RoundNumber, Task, TaskDefinition, TaskId, TaskRequest, Trust,
 };
@@ -20,9 +21,6 @@ use super::schemas::{Schemas, check_pinned_schema, parse_schema};
 use crate::error::Result;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
-
-/// A node that has lost its ledger must not serve a task's former spec, or a name's former task.
-const MAX_ENTRY_AGE: Duration = Duration::from_millis(500);
 
 /// Fails if this node cannot serve the task beside its others.
 pub(crate) type CapacityCheck = Box<dyn Fn(Trust) -> Result<()> + Send + Sync>;
@@ -87,6 +85,7 @@ impl CatalogueRequests {
     }
 
     /// Every device calls this, so a task that has not ended is served from a view of up to [`MAX_ENTRY_AGE`].
+    /// A node that has lost its ledger must not serve a task's former spec, or a name's former task.
     pub async fn find_task(&self, name_or_id: &str) -> RequestResult<TaskEntry> {
         let (head, loaded) = (self.load_records(self.view.refresh_if_older(MAX_ENTRY_AGE))).await?;
         let cached = find_entry(&head, &loaded, name_or_id);
