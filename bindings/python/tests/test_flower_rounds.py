@@ -298,6 +298,42 @@ def test_the_server_and_a_node_repeat_each_call_after_an_outage(
     assert client.remaining_names == node_client.remaining_names == set()
 
 
+@pytest.mark.parametrize(("noise_multiplier", "is_followed"), [(0.004, True), (0.001, False)])
+def test_the_server_follows_a_reshape_unless_it_lowers_the_noise(
+    cluster: onesum.LocalCluster, device: onesum.Device, noise_multiplier: float, is_followed: bool
+) -> None:
+    def build_schema(noise_multiplier: float) -> onesum.Schema:
+        return onesum.Schema(
+            name_tensors(MODEL),
+            clip=1,
+            clip_norm=1,
+            max_weight=1,
+            noise_multiplier=noise_multiplier,
+        )
+
+    name = f"noise-{noise_multiplier}"
+    client = cluster.create_task(name, build_schema(0.002))
+    strategy = OnesumStrategy(FedAvg(fraction_evaluate=0), client, build_schema(0.002))
+    number = cluster.client.reshape_task(name, build_schema(noise_multiplier)).first_round_number
+    for _ in range(1, number):
+        cluster.close_round(name)
+    while client.fetch_schedule().open_round_number < number:
+        time.sleep(POLL_SECONDS)
+
+    def run_node_and_close_round(message: Message) -> None:
+        run_node(client, device, message, build_handler())
+        cluster.close_round(name)
+
+    grid = build_grid(run_node_and_close_round)
+    if is_followed:
+        strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
+        assert client.fetch_result(number).member_count == 1
+    else:
+        with pytest.raises(onesum.SchemaMismatchError, match="less noise"):
+            strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
+        assert number not in client.fetch_schedule().model_digests
+
+
 def test_a_second_start_takes_the_round_that_the_first_failed_to_assign(
     cluster: onesum.LocalCluster,
 ) -> None:

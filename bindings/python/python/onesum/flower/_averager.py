@@ -20,6 +20,7 @@ from onesum import (
     RoundClosedError,
     Schedule,
     Schema,
+    SchemaMismatchError,
     VerificationError,
 )
 from onesum.flower._confirmation import wait_for_result
@@ -79,12 +80,15 @@ class Averager:
         It waits for the round's result, and never for a node.
         """
         model_digest = hash_common_model(messages, run_config)
-        baseline = read_baseline(messages[0].content, self._schema)
-        check_model(messages[0].content, self._schema, is_initial=is_initial)
+        baseline = self._read_checked_baseline(messages[0], is_initial=is_initial)
         start_delay = self._compute_start_delay()
-        self._choose_round()
-        while not start_delay and not self._assign_model(model_digest):
+        while True:
             self._choose_round()
+            if self._client._get_schema_digest(self._round_number) != self._schema.digest:
+                self._adopt_round_schema()
+                baseline = self._read_checked_baseline(messages[0], is_initial=is_initial)
+            if start_delay or self._assign_model(model_digest):
+                break
 
         record = Instruction(self._round_number, self._schema).to_record()
         for message in messages:
@@ -125,6 +129,12 @@ class Averager:
             straggler_count,
         )
 
+    def _read_checked_baseline(self, message: Message, *, is_initial: bool) -> Tensors:
+        """Raises ValueError unless the model of `message` fits the schema."""
+        baseline = read_baseline(message.content, self._schema)
+        check_model(message.content, self._schema, is_initial=is_initial)
+        return baseline
+
     def _fetch_schedule(self) -> Schedule:
         schedule = retry_during_outage(self._client.fetch_schedule, self._schedule_timeout_seconds)
         self._schedule_timeout_seconds = math.inf
@@ -141,6 +151,22 @@ class Averager:
         self._round_number = max(schedule.open_round_number, self._last_taken_round_number + 1)
         while self._round_number in schedule.model_digests:
             self._round_number += 1
+
+    def _adopt_round_schema(self) -> None:
+        """Follows a reshape that keeps the tensors and the metrics, and does not lower the noise."""
+        number, previous = self._round_number, self._schema
+        schema = retry_during_outage(partial(self._client.fetch_schema, number))
+        if (
+            schema is None
+            or (schema.shapes, schema.metrics.keys()) != (previous.shapes, previous.metrics.keys())
+            or schema.noise_multiplier < previous.noise_multiplier
+        ):
+            raise SchemaMismatchError(
+                f"after a reshape, the schema of round {number} has other tensors, other metrics "
+                "or less noise than this run's; start a run with that round's schema, or run "
+                "`onesum close` until a round has this run's"
+            )
+        self._schema = schema
 
     def _assign_model(self, model_digest: str) -> bool:
         """Returns whether the chosen round was still available."""
