@@ -1,4 +1,4 @@
-# An evaluation task cannot take a model of 2,000,000 floats
+# An evaluation task could not take a model of 2,000,000 floats
 
 **Found by.** A model-run test of training, on real processes.
 
@@ -6,9 +6,9 @@
 
 **Cause.** `compute_max_model_size` allows 8 bytes for each value of an update, plus 4 MiB, and such a task's update has two values.
 
-**Fix.** None yet; it is a known issue. Two changes were considered, and neither was built. A limit for each task needs a new field in the certified spec.
-A higher limit for every task without tensors is small, but an aggregator reserves memory for more than ten files of the limit's size. That adds over 160 MB for each existing evaluation task, so a deployment with a full memory budget could fail after its upgrade.
+**Fix.** Such a task has the limit of a task of 2,000,000 values, 20 MB. Its certified spec does not list the tensors, so the rule covers every task of integers that has a schema and at most 68 values.
+A limit for each task would have needed a new field in that spec.
 
-**Cost.** None.
+**Cost.** An aggregator reserves memory for twelve files of the limit's size, which is 183 MiB more for each such task. A client of release 0.5.0 keeps the old limit.
 
-**Test.** `tests/system/test_evaluation_model.py`, as an expected failure.
+**Test.** `test_an_evaluation_task_takes_the_model_of_a_training_task`, with and without noise.

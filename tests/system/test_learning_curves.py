@@ -22,7 +22,7 @@ def render_page(deployment, url):
 
 
 def test_the_status_page_plots_the_metrics_of_an_evaluation_task(create_deployment):
-    deployment = create_deployment("--memory-budget-mib", 1024).start_service()
+    deployment = create_deployment("--memory-budget-mib", 2048).start_service()
     metrics = {"loss": 8, "loss_squared": 64, "<b>accuracy": 1}
     schema = onesum.Schema({}, clip=1, max_weight=1, noise_multiplier=0, metrics=metrics)
     client = deployment.create_client().create_task("evaluation", schema)

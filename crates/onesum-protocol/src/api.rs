@@ -116,9 +116,22 @@ pub fn build_stored_model_path(round: RoundNumber, digest: ModelDigest) -> Strin
 }
 
 /// Returns the size limit of a published model: twice a `float32` for each value of an update, and
-/// 4 MiB. It is at most the size limit of a blob, 1 GiB.
+/// 4 MiB. It is at most the size limit of a blob, 1 GiB. A task that may have only metrics takes the
+/// model of a task of the default dimension.
 pub fn compute_max_model_size(task: &Task) -> usize {
-    (8 * u64::from(task.parameters().dimension) + (4 << 20)).min(1 << 30) as usize
+    /// The 64 metrics of a schema, and the four values that its weight can take.
+    const MAX_EVALUATION_DIMENSION: u32 = 68;
+    const EVALUATED_DIMENSION: u32 = 2_000_000;
+
+    let parameters = task.parameters();
+    let may_lack_tensors = parameters.schema_digest.is_some()
+        && parameters.value_type == crate::ValueType::Integers
+        && parameters.dimension <= MAX_EVALUATION_DIMENSION;
+    let dimension = match may_lack_tensors {
+        true => EVALUATED_DIMENSION,
+        false => parameters.dimension,
+    };
+    (8 * u64::from(dimension) + (4 << 20)).min(1 << 30) as usize
 }
 
 /// The path of the JSON array of a round's [`RefusedUpload`]s.
