@@ -14,7 +14,13 @@
 | The trainer changes the model's digest | The change is still the same, and is recognized by its tensors |
 | Free the update after a certified abort that released no set | [Rejected earlier](../budget-refunds.md#whether-the-update-is-freed-too): after a revert of the replicas' memory, a wrongly freed update can be read exactly. It also changes what a repeated `submit` returns, and costs each device one outcome request for each round. |
 
-The last would end the stall. It needs a decision on that risk, and its own security tests.
+No fix keeps both promises. A device whose training repeats its change can do only three things in the next round:
+
+1. Send the change again. That breaks the rule that [an update belongs to one round](../../spec/device.md#an-update-belongs-to-one-round), which today holds even if the replicas certify a false abort.
+2. Send something else. Such a member counts towards the floor and hides nothing.
+3. Stay out, which is this stall. It costs time, and gives no wrong answer and no leak.
+
+A trainer could instead perturb the model after an abort, so that the change differs in its last bits. That is the first case without its guard: the trainer gives one model to several rounds, and two sums of nearly equal changes reveal a device that is in only one.
 
 **Cost.** None.
 
