@@ -10,14 +10,22 @@
 On real processes, the applied norm now settles at 1.69 for a median of 1.67, and the step is 80% of NumPy's unclipped mean.
 
 **Cost.** The step of the encoding is unchanged, so sums of old and new devices are valid. An old device still uses the scaled clips, and an old decoder still clamps the mean to them.
-If the clips permit a smaller norm than `clip_norm`, the norm that applies is below the model's stated one by the same ratio. Changing that would change the step, on which old and new devices must agree.
 
-**Still open:** that ratio. These fixes were considered, and none was built:
+## The stated norm exceeded the applied one
 
-| Option | What stands in the way |
+If the clips permit a smaller norm than `clip_norm`, the step follows that smaller norm, but a model scales it by its ratio to `clip_norm`. With a permitted norm of 10 and a `clip_norm` of 200, a model's norm of 2 applied as 0.1.
+Old and new devices and decoders must agree on the step, so these fixes were compared:
+
+| Option | Result |
 |---|---|
-| A new schema version, which divides by the norm that the clips permit | A program that builds its `Schema` from arguments would get another digest than its task has. Apps of release 0.5.0 could join no new task with such a schema. It would also fix [saturated floats](small-clip-norm-saturates-floats.md). |
-| Another tag in the model's digest | An old device would see no clip norm, and use another step than the decoder. The mean would be wrong without an error. |
-| The publisher multiplies the norm by the inverse ratio | It works for the trainer and for `publish-model`, but `ModelFile` knows no schema, and would then state a norm that is too large. |
+| A new schema version, which divides by the norm that the clips permit | Apps of release 0.5.0 could join no task with such a schema, and stored schemas would stay wrong. |
+| Another tag in the model's digest | An old decoder would see no clip norm, and use another step than the devices. The mean would be wrong without an error. |
+| The publisher multiplies the norm by the inverse ratio | `ModelFile` knows no schema, and would state a norm that is too large. |
+| Lower `clip_norm` to the permitted norm in every new schema | Version 3 is then right, also in old apps. But a program that builds its `Schema` from arguments gets another digest than its task has, even if it never uses a model's norm. |
+| **Lower it only in a schema with the metric `is_clipped`, and assign no model whose norm its schema cannot apply** | Chosen. With such a `clip_norm`, that metric is always 0 unless models have their own norm. So nearly every program that changes had the wrong norm. |
 
-**Test.** `a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm` in `onesum-tensors`, and the expected failure `a_clip_norm_applies_as_stated_if_the_clips_permit_less_than_that_of_the_schema`.
+The same rule lowers `value_bits` against [saturated floats](small-clip-norm-saturates-floats.md). No format changes, and no stored schema or lineage is read differently.
+
+**Cost.** A task with such a stored schema needs a reshape before this release's trainer publishes a smaller norm. A trainer of release 0.5.0 makes no such check.
+
+**Test.** `a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm`, `a_clip_norm_applies_as_stated_if_the_clips_permit_less_than_that_of_the_schema` and `a_stored_schema_refuses_a_clip_norm_of_which_it_would_apply_a_fraction` in `onesum-tensors`, and `test_a_clip_norm_that_the_schema_would_reduce_is_not_assigned` on real processes.

@@ -6,9 +6,10 @@
 
 **Cause.** Such a schema has no rotation, and its step is so fine that a float near its clip fills an `i32`. The step shrinks with the model's clip norm, and since [the clips stay](adaptive-clip-norm-collapses.md), the quantizer saturated without counting.
 
-**Fix.** Partial: a saturated float counts in `clipped_counts`, as in the previous release, which cut the same float to 0.05.
-**Still open:** the float is cut. Keeping it needs a coarser step, on which devices and decoders of both releases must agree, and so a new schema version. Undoing the earlier fix would cut more.
+**Fix.** A new schema with the metric `is_clipped` gets the most `value_bits` at which a float of the whole clip norm fits an `i32`. That is an ordinary schema of version 3, so apps of release 0.5.0 encode it correctly.
+For any other schema, a client refuses to assign a model whose norm could saturate a float. The [options](adaptive-clip-norm-collapses.md#the-stated-norm-exceeded-the-applied-one) were the same as for the stated norm.
+If an older trainer assigns such a model, a saturated float counts in `clipped_counts`.
 
-**Cost.** None.
+**Cost.** The floats' step is up to 64 times coarser, but at most 2^-29 of `clip_norm` at `max_weight`. A wide integer can take more digits.
 
-**Test.** `a_float_that_saturates_under_a_smaller_clip_norm_counts_as_clipped` in `onesum-tensors`, and the expected failure `a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers`.
+**Test.** `a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers`, `a_stored_schema_refuses_exactly_the_clip_norms_that_saturate_a_float` and `a_float_that_saturates_under_a_smaller_clip_norm_counts_as_clipped` in `onesum-tensors`.

@@ -89,6 +89,7 @@ impl IntoPyErr for ClientError {
             | Self::InvalidUrl(_)
             | Self::ModelTooLarge { .. }
             | Self::ModelShape(_)
+            | Self::ModelClipNorm(_)
             | Self::TaskOptions(_)
             | Self::TrainingTooLong { .. }
             | Self::UplinkTooSlow { .. }
@@ -185,6 +186,7 @@ impl IntoPyErr for onesum_training::LineageError {
             Self::InvalidOptimizer(_)
             | Self::InvalidClipping { .. }
             | Self::FixedClipNorm
+            | Self::ClipNorm(_)
             | Self::UnusableTensor { .. }
             | Self::IncompatibleTensor { .. }
             | Self::NoInitialModel(_) => PyValueError::new_err(self.to_string()),

@@ -307,6 +307,30 @@ def test_adaptive_clipping_finds_the_quantile_and_continues_after_a_restart(tmp_
         )
 
 
+def test_a_clip_norm_that_the_schema_would_reduce_is_not_assigned(tmp_path: Path) -> None:
+    schema = onesum.Schema(
+        MODEL, clip=1, clip_norm=200, max_weight=1, noise_multiplier=0, metrics={"is_clipped": 1}
+    )
+    assert schema.clip_norm == 2
+    stored = onesum.Schema.from_json(json.dumps(json.loads(schema.to_json()) | {"clip_norm": 200}))
+    model, message = onesum.ModelFile(MODEL, clip_norm=0.5), "a schema whose clip_norm is 2$"
+    with onesum.LocalCluster(stored, round_seconds=ROUND_SECONDS) as cluster:
+        client = cluster.client
+        with pytest.raises(ValueError, match=message):
+            client.publish_model(1, model)
+        with pytest.raises(ValueError, match=message):
+            client.assign_model(1, model.digest)
+        clipping = onesum.AdaptiveClipping()
+        with pytest.raises(ValueError, match=message):
+            onesum.Trainer(
+                client, stored, state_directory=tmp_path, initial_model=MODEL, clipping=clipping
+            )
+        client.publish_model(1, onesum.ModelFile(MODEL))
+        number = client.reshape_task("default", schema).first_round_number
+        client.publish_model(number, model)
+        assert client.is_model_stored(number, model.digest)
+
+
 def test_rounds_close_at_the_trainers_target_and_their_16_bit_models_verify(tmp_path: Path) -> None:
     with onesum.LocalCluster(ADAPTIVE_SCHEMA) as cluster:
         client, devices = cluster.client, cluster.enroll_devices(1_000)

@@ -87,6 +87,8 @@ pub enum ClientError {
     ModelTooLarge { size: usize, max_size: usize },
     #[error(transparent)]
     ModelShape(#[from] onesum_tensors::ModelShapeError),
+    #[error(transparent)]
+    ModelClipNorm(#[from] onesum_tensors::ClipNormError),
     #[error(
         "the training time is {training_time:?}, but rounds are announced at most {max_time:?} before they open; state a shorter one, or use longer rounds"
     )]

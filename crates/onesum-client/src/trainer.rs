@@ -8,7 +8,7 @@ use onesum_protocol::api::{
 use onesum_protocol::{
     Document, ModelAssignment, ModelDigest, RoundNumber, RoundPlan, Signed, SigningKey,
 };
-use onesum_tensors::{ModelFile, check_model_file};
+use onesum_tensors::{ModelFile, RoundClipNorm, check_model_file};
 
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
@@ -46,7 +46,8 @@ impl Client {
     /// is safe to repeat.
     ///
     /// `round` is the open round or one of the next 64. The code of the error is `model_conflict` if
-    /// it has another model, and `round_closed` if it has closed. After
+    /// it has another model, and `round_closed` if it has closed. A clip norm that the round's schema
+    /// cannot apply gives [`ClientError::ModelClipNorm`]. After
     /// [`ClientError::RoundInGap`], assign the model to the gap's `next_round`.
     pub async fn assign_model(
         &self,
@@ -94,8 +95,24 @@ impl Client {
         file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
+        self.check_clip_norm(round, model_digest).await?;
         let sending = self.send_assignment(round, model_digest, plan, file, trainer_key);
         self.record_gap(sending.await).await
+    }
+
+    /// Fails if the schema of `round` would not apply the clip norm that `model_digest` states.
+    async fn check_clip_norm(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+    ) -> Result<(), ClientError> {
+        if RoundClipNorm::from_digest(model_digest).is_some() {
+            let trust = self.fetch_round_trust(round).await?;
+            if let Some(schema) = self.fetch_schema(&trust.task).await? {
+                schema.check_model_clip_norm(model_digest)?;
+            }
+        }
+        Ok(())
     }
 
     async fn send_assignment(

@@ -61,7 +61,7 @@ pub use half::{bf16, f16};
 pub use model::{Model, ModelHasher};
 pub use model_file::{ModelFile, ModelFileError};
 pub use model_shapes::{ModelShapeError, check_model_file, check_model_shapes};
-pub use round_clip_norm::RoundClipNorm;
+pub use round_clip_norm::{ClipNormError, RoundClipNorm};
 pub use safetensors::{RawTensor, format_safetensors, hash_safetensors, parse_safetensors};
 pub use sampler::SAMPLER_DISTANCE;
 pub use schema::{Schema, SchemaParameters, TensorSpec};

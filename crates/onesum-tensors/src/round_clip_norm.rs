@@ -6,14 +6,32 @@
 use half::bf16;
 use onesum_protocol::ModelDigest;
 
-use crate::Schema;
-use crate::schema::Version;
+use crate::budget::MAX_VALUE;
+use crate::schema::{Encoding, Version};
+use crate::{IS_CLIPPED_METRIC, Schema, SchemaParameters};
 
 const SETTINGS_PREFIX: &str = "onesum_clip_norm=";
 
 /// Precedes the clip norm in a digest. The 208 bits before it are those of the hash.
 const DIGEST_TAG: [u8; 4] = *b"clip";
 const TAG_START: usize = 26;
+
+/// The relative error up to which a clip norm counts as applied. It exceeds that of [`round_to_six_digits`].
+const NORM_TOLERANCE: f64 = 1e-4;
+
+/// Why a schema cannot apply a model's smaller clip norm as the model states it.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ClipNormError {
+    #[error(
+        "the schema's clip_norm is {clip_norm}, but its clips permit a norm of only {max_norm}, so devices would apply only that fraction of a model's smaller clip norm; reshape the task to a schema whose clip_norm is {max_norm}"
+    )]
+    ExceedsClips { clip_norm: f64, max_norm: f64 },
+    #[error(
+        "with value_bits {value_bits} and this many integers, a model's smaller clip norm would clip floats below their clip; reshape the task to a schema with lower value_bits, which onesum.Schema and `onesum schema` choose if it has the metric is_clipped"
+    )]
+    SaturatesFloats { value_bits: u32 },
+}
 
 /// A positive clip norm with the 8 significant bits of a `bfloat16`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,6 +92,82 @@ impl Schema {
         self.version == Version::V3 && self.parameters().clip_norm.is_some()
     }
 
+    /// Fails unless devices apply any clip norm of `model` as it is stated. Call it before the model is assigned.
+    pub fn check_model_clip_norm(&self, model: ModelDigest) -> Result<(), ClipNormError> {
+        self.check_float_scale(self.compute_float_scale(model))
+    }
+
+    /// Fails unless [`Self::check_model_clip_norm`] passes for every model.
+    pub fn check_every_clip_norm(&self) -> Result<(), ClipNormError> {
+        match self.takes_round_clip_norm() {
+            true => self.check_float_scale(0.0),
+            false => Ok(()),
+        }
+    }
+
+    fn check_float_scale(&self, float_scale: f64) -> Result<(), ClipNormError> {
+        let parameters = self.parameters();
+        let (Some(clip_norm), Some(max_norm)) = (parameters.clip_norm, self.get_max_norm()) else {
+            return Ok(());
+        };
+        // From here on, the clips and the step grow together.
+        if float_scale >= 1.0 {
+            return Ok(());
+        }
+        if clip_norm > max_norm * (1.0 + NORM_TOLERANCE) {
+            return Err(ClipNormError::ExceedsClips {
+                clip_norm,
+                max_norm: round_to_six_digits(max_norm),
+            });
+        }
+        let can_saturate = |encoding| match encoding {
+            Encoding::Float { clip, step } => {
+                let max_magnitude = max_norm.min(clip / float_scale);
+                // The margin is for the division's error, which the quantizer clamps.
+                max_magnitude * f64::from(parameters.max_weight) / step > f64::from(MAX_VALUE) + 0.5
+            }
+            Encoding::Integer { .. } => false,
+        };
+        if self.create_rotation().is_none()
+            && (self.segments.iter()).any(|segment| can_saturate(segment.encoding))
+        {
+            return Err(ClipNormError::SaturatesFloats {
+                value_bits: parameters.value_bits,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the schema's `clip_norm`, or the norm that its clips permit if that is smaller.
+    fn get_max_norm(&self) -> Option<f64> {
+        self.budget.as_ref()?.clip_norm
+    }
+
+    /// Lowers `clip_norm` and `value_bits` until [`Self::check_every_clip_norm`] passes, if the schema has the metric
+    /// of adaptive clipping. Any other schema keeps its parameters, and so the digest that earlier releases compute.
+    pub(crate) fn fit_round_clip_norms(self) -> Self {
+        if !self.parameters().metrics.contains_key(IS_CLIPPED_METRIC) {
+            return self;
+        }
+        let clip_norm = match self.check_every_clip_norm() {
+            Ok(()) => return self,
+            Err(ClipNormError::ExceedsClips { max_norm, .. }) => Some(max_norm),
+            Err(ClipNormError::SaturatesFloats { .. }) => self.parameters().clip_norm,
+        };
+        let build_candidate = |value_bits| {
+            let parameters = SchemaParameters {
+                value_bits,
+                clip_norm,
+                ..self.parameters().clone()
+            };
+            Self::with_version(parameters, self.version).ok()
+        };
+        let fitted = ((2..=self.parameters().value_bits).rev())
+            .map_while(build_candidate)
+            .find(|candidate| candidate.check_every_clip_norm().is_ok());
+        fitted.unwrap_or(self)
+    }
+
     /// Returns the factor by which `model` scales the clip norm, and with it the step of the floats.
     /// The integers of an update keep their bounds and their noise.
     pub(crate) fn compute_float_scale(&self, model: ModelDigest) -> f64 {
@@ -85,6 +179,10 @@ impl Schema {
             _ => 1.0,
         }
     }
+}
+
+fn round_to_six_digits(value: f64) -> f64 {
+    format!("{value:.5e}").parse().unwrap_or(value)
 }
 
 /// Returns the factor of each float's clip, for the result of [`Schema::compute_float_scale`]. A smaller clip norm

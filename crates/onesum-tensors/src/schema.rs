@@ -184,9 +184,10 @@ struct SchemaFile {
 }
 
 impl Schema {
-    /// Validates `parameters`.
+    /// Validates `parameters`. With the metric [`IS_CLIPPED_METRIC`](crate::IS_CLIPPED_METRIC), it lowers `clip_norm`
+    /// and `value_bits` as far as [`Self::check_every_clip_norm`] needs.
     pub fn new(parameters: SchemaParameters) -> Result<Self, SchemaError> {
-        Self::with_version(parameters, Version::V3)
+        Self::with_version(parameters, Version::V3).map(Self::fit_round_clip_norms)
     }
 
     pub(crate) fn with_version(
@@ -376,7 +377,7 @@ impl Schema {
         }
     }
 
-    /// The parameters, as they were given.
+    /// The parameters, as the schema's file has them.
     pub fn parameters(&self) -> &SchemaParameters {
         &self.parameters
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use onesum_protocol::{ModelDigest, SigningKey};
 use onesum_tensors::{
-    DataType, Model, ModelFile, Schema, SchemaError, Tensor, Values, WeightedMean, f16,
+    ClipNormError, DataType, Model, ModelFile, Schema, SchemaError, Tensor, Values, WeightedMean,
+    f16,
 };
 use serde_json::json;
 
@@ -170,13 +171,16 @@ fn a_smaller_clip_norm_keeps_the_clips_and_so_clips_a_sparse_update_by_its_norm(
     }
 }
 
-/// Returns the decoded mean of one float of 0.4 under a model's `clip_norm`, and the count of clipped floats. The
-/// schema has too many integers for a rotation.
-fn encode_float_beside_integers(clip_norm: f64) -> (f64, usize) {
+/// It has too many integers for a rotation.
+fn build_schema_with_integers() -> Schema {
     let text = json!({"version": 3, "value_bits": 32, "max_weight": 1, "clip": 0.5, "clip_norm": 20,
         "noise_multiplier": 0, "tensors": [{"name": "weights", "dtype": "float64", "shape": [1_600]},
             {"name": "counts", "dtype": "int32", "shape": [20_000], "max_magnitude": 10}]});
-    let schema = Schema::from_json(&text.to_string()).unwrap();
+    Schema::from_json(&text.to_string()).unwrap()
+}
+
+/// Returns the decoded mean of one float of 0.4 under a model's `clip_norm`, and the count of clipped floats.
+fn encode_float_beside_integers(schema: &Schema, clip_norm: f64) -> (f64, usize) {
     let floats = Vec::from_iter((0..1_600).map(|index| f64::from(index == 0) * 0.4));
     let change = [
         Tensor::new("weights", [1_600], floats),
@@ -197,7 +201,8 @@ fn encode_float_beside_integers(clip_norm: f64) -> (f64, usize) {
 #[test]
 fn a_float_that_saturates_under_a_smaller_clip_norm_counts_as_clipped() {
     for clip_norm in [20.0, 16.0, 2.0, 0.5] {
-        let (mean, clipped_count) = encode_float_beside_integers(clip_norm);
+        let (mean, clipped_count) =
+            encode_float_beside_integers(&build_schema_with_integers(), clip_norm);
         let is_clipped = (mean - 0.4).abs() > 1e-4;
         assert_eq!(
             clipped_count,
@@ -207,39 +212,86 @@ fn a_float_that_saturates_under_a_smaller_clip_norm_counts_as_clipped() {
     }
 }
 
-/// Known issue: In a schema with over 8,192 integers, a model's smaller clip norm can clip a float below its `clip`. Only `clipped_counts` reports it.
-/// Remedy: Lower `value_bits`, or keep the integers in a task of their own.
-#[test]
-#[should_panic(expected = "known issue: a float within both limits is clipped")]
-fn a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers() {
-    assert!((encode_float_beside_integers(20.0).0 - 0.4).abs() < 1e-4);
-    let (mean, _) = encode_float_beside_integers(2.0);
-    assert!(
-        (mean - 0.4).abs() < 1e-4,
-        "known issue: a float within both limits is clipped, to {mean}"
-    );
+/// Returns the schema that [`Schema::new`] builds from the parameters of `stored`, with the metric of adaptive clipping.
+fn build_adaptive_schema(stored: &Schema) -> Schema {
+    let mut parameters = stored.parameters().clone();
+    parameters.metrics.insert("is_clipped".into(), 1.0);
+    let schema = Schema::new(parameters).unwrap();
+    assert_eq!(schema.check_every_clip_norm(), Ok(()));
+    assert_eq!(Schema::from_json(&schema.to_json()).as_ref(), Ok(&schema));
+    schema
 }
 
-/// Known issue: If a schema's clips permit only a fraction of its `clip_norm`, updates are limited to the same fraction of a model's clip norm. The trainer reports the whole norm.
-/// Remedy: Keep `clip_norm` below `clip` times the square root of the number of floats.
+fn build_digest(clip_norm: f64) -> ModelDigest {
+    build_model().with_clip_norm(clip_norm).unwrap().digest()
+}
+
 #[test]
-#[should_panic(expected = "known issue: an update within the clip norm is scaled")]
+fn a_smaller_clip_norm_keeps_the_clips_of_a_schema_with_many_integers() {
+    let schema = build_adaptive_schema(&build_schema_with_integers());
+    for clip_norm in [20.0, 16.0, 2.0, 0.5, 0.40625, 0.25, 0.001953125] {
+        let (mean, clipped_count) = encode_float_beside_integers(&schema, clip_norm);
+        let error = mean / clip_norm.min(0.4) - 1.0;
+        assert!(error.abs() < 1e-6, "{clip_norm}: {mean}");
+        assert_eq!(clipped_count, 0);
+    }
+}
+
+#[test]
+fn a_stored_schema_refuses_exactly_the_clip_norms_that_saturate_a_float() {
+    let schema = build_schema_with_integers();
+    let error = Err(ClipNormError::SaturatesFloats { value_bits: 32 });
+    assert_eq!(schema.check_every_clip_norm(), error);
+    for (clip_norm, expected) in [(40.0, Ok(())), (16.0, Ok(())), (15.5, error), (2.0, error)] {
+        let actual = schema.check_model_clip_norm(build_digest(clip_norm));
+        assert_eq!(actual, expected, "{clip_norm}");
+    }
+}
+
+/// The clips permit a norm of 20 times `clip`.
+fn build_schema_with_clips(clip: f64, clip_norm: f64) -> Schema {
+    let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": clip, "clip_norm": clip_norm,
+        "noise_multiplier": 0, "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
+    Schema::from_json(&text.to_string()).unwrap()
+}
+
+#[test]
 fn a_clip_norm_applies_as_stated_if_the_clips_permit_less_than_that_of_the_schema() {
-    let measure_norm = |schema_clip_norm: f64| {
-        let text = json!({"version": 3, "value_bits": 24, "max_weight": 1, "clip": 0.5, "clip_norm": schema_clip_norm,
-            "noise_multiplier": 0, "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]}]});
-        let schema = Schema::from_json(&text.to_string()).unwrap();
-        let digest = build_model().with_clip_norm(2.0).unwrap().digest();
-        let mean = compute_mean(&schema, digest, (1.0, &BTreeMap::new()), 1);
-        let Values::Float64(values) = &mean.tensors[0].values else {
-            panic!("the schema has float64");
-        };
-        values.iter().sum::<f64>() / 20.0
+    for (clip, schema_clip_norm) in [(0.5, 10.0), (0.5, 200.0), (1.0 / 3.0, 200.0)] {
+        let schema = build_adaptive_schema(&build_schema_with_clips(clip, schema_clip_norm));
+        for (norm, expected) in [(1.0, 1.0), (3.0, 2.0)] {
+            let mean = compute_mean(&schema, build_digest(2.0), (norm, &BTreeMap::new()), 1);
+            let Values::Float64(values) = &mean.tensors[0].values else {
+                panic!("the schema has float64");
+            };
+            let actual = values.iter().sum::<f64>() / 20.0;
+            assert!((actual - expected).abs() < 1e-4, "{actual} for {norm}");
+        }
+    }
+}
+
+#[test]
+fn a_stored_schema_refuses_a_clip_norm_of_which_it_would_apply_a_fraction() {
+    let schema = build_schema_with_clips(0.5, 200.0);
+    let expected = ClipNormError::ExceedsClips {
+        clip_norm: 200.0,
+        max_norm: 10.0,
     };
-    assert!((measure_norm(10.0) - 1.0).abs() < 1e-4);
-    let norm = measure_norm(200.0);
-    assert!(
-        (norm - 1.0).abs() < 1e-4,
-        "known issue: an update within the clip norm is scaled, to {norm}"
+    assert_eq!(
+        schema.check_model_clip_norm(build_digest(2.0)),
+        Err(expected)
     );
+    for digest in [build_digest(200.0), build_model().digest()] {
+        assert_eq!(schema.check_model_clip_norm(digest), Ok(()));
+    }
+}
+
+#[test]
+fn a_schema_without_the_metric_of_adaptive_clipping_keeps_its_digest() {
+    for stored in [
+        build_schema_with_clips(0.5, 200.0),
+        build_schema_with_integers(),
+    ] {
+        assert_eq!(Schema::new(stored.parameters().clone()), Ok(stored));
+    }
 }

@@ -40,6 +40,8 @@ pub enum LineageError {
         "adaptive clipping needs a schema of version 3 with a clip_norm and the metric is_clipped"
     )]
     FixedClipNorm,
+    #[error(transparent)]
+    ClipNorm(#[from] onesum_tensors::ClipNormError),
     #[error("the model's tensor {name:?} {defect}")]
     UnusableTensor { name: String, defect: &'static str },
     #[error(

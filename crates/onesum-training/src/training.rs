@@ -148,6 +148,9 @@ impl Training {
     /// schema's `clip_norm`.
     pub fn record_publication(&mut self, publication: Publication) -> Result<(), LineageError> {
         if publication != self.publication() {
+            if publication.clipping.is_some() {
+                self.replay.current.schema.check_every_clip_norm()?;
+            }
             self.record_event(Event::Publication { publication }, &[], None)?;
         }
         Ok(())
