@@ -5,7 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DecodeError, Digest, Document, SigningKey, decode_current};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Acceptor, CertifiedState, ReplicaConfig, StateError, VerifiedState};
+use crate::{Acceptor, CertifiedState, Command, Lock, ReplicaConfig, StateError, VerifiedState};
+
+/// The version of release 0.5.0. It has the same layout, without [`Command::Group`].
+const VERSION_WITHOUT_GROUPS: u8 = 2;
 
 /// Everything that must be durable before a reply.
 #[derive(Clone, Debug)]
@@ -46,10 +49,12 @@ impl Document for StoredRecord {
     const MAGIC: [u8; 4] = *b"1LRC";
     const VERSION: u8 = 3;
 
-    /// Version 2 has the same layout, without [`crate::Command::Group`].
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         match decode_current(bytes) {
-            Err(DecodeError::UnsupportedVersion { version: 2, .. }) => {
+            Err(DecodeError::UnsupportedVersion {
+                version: VERSION_WITHOUT_GROUPS,
+                ..
+            }) => {
                 let mut current = Zeroizing::new(bytes.to_vec());
                 current[Self::MAGIC.len()] = Self::VERSION;
                 decode_current(&current)
@@ -80,7 +85,13 @@ impl Record {
             has_joined: self.has_joined,
             ballot_seed: BallotSeed(*self.ballot_key.to_seed()),
         };
-        Zeroizing::new(stored.to_bytes())
+        let mut bytes = Zeroizing::new(stored.to_bytes());
+        // A replica that a failed migration has started must still run under release 0.5.0.
+        let is_group = |lock: &Lock| matches!(lock.proposal.command, Command::Group(_));
+        if !self.acceptor.lock.as_ref().is_some_and(is_group) {
+            bytes[StoredRecord::MAGIC.len()] = VERSION_WITHOUT_GROUPS;
+        }
+        bytes
     }
 
     pub(crate) fn decode(config: &ReplicaConfig, bytes: &[u8]) -> Result<Self, RecordError> {

@@ -96,8 +96,7 @@ fn a_known_history_has_a_known_encoding() {
     let join = Command::Join(cluster.get_process(2).offer_key(&state).unwrap().into());
     let request = build_vote_request(&state, 1, &join, Some(forge_proof(&state, 0, &join)));
     cluster.get_process(0).send(&request).unwrap();
-    // Version 2 differs only in this byte.
-    assert_eq!(std::mem::replace(&mut cluster.get_process(0).disk[4], 2), 3);
+    // Release 0.5.0 wrote the same bytes.
     assert_eq!(
         Digest::hash_bytes(&cluster.get_process(0).disk).to_string(),
         "bf407e77fd38e797f72b93d4c099888733640dfb0d3823d00933a4151fdb5037"
@@ -128,13 +127,19 @@ fn no_changed_byte_reaches_an_adopted_state() {
 }
 
 #[test]
-fn a_record_of_version_2_keeps_its_lock() {
+fn only_a_record_with_a_group_has_a_version_that_release_0_5_cannot_read() {
     let (mut cluster, state) = Cluster::start(4);
-    let (process, command) = (cluster.get_process(1), build_release(&state, 0, 0));
-    let request = Request::HoldLock(forge_proof(&state, 1, &command));
-    process.send(&request).unwrap();
-    let reply = process.send(&build_adoption(&state));
-    process.disk[4] = 2;
-    process.restart(9);
-    assert_eq!(process.send(&build_adoption(&state)), reply);
+    let mut releases = [0, 1].map(|task_index| build_release(&state, task_index, 0));
+    releases.sort_by_key(Command::find_round_task);
+    let commands = [releases[0].clone(), Command::Group(releases.into())];
+    for (replica_index, (command, version)) in (0..).zip(commands.iter().zip([2, 3])) {
+        let process = cluster.get_process(replica_index);
+        assert_eq!(process.disk[4], 2);
+        let request = Request::HoldLock(forge_proof(&state, 1, command));
+        process.send(&request).unwrap();
+        assert_eq!(process.disk[4], version);
+        let reply = process.send(&build_adoption(&state));
+        process.restart(9);
+        assert_eq!(process.send(&build_adoption(&state)), reply);
+    }
 }
