@@ -18,7 +18,7 @@ The feeder writes the key only for a process that is a member of the state which
 
 | Option | Verdict |
 |---|---|
-| The generation in each watermark | It changes the sealed state, and the new ledger must still heed the old one's watermarks, which are the evidence of lost receipts. |
+| Only the generation in each watermark | The new ledger must still heed the old one's watermarks, which are the evidence of lost receipts. |
 | The replica decodes the mark | The enclave would depend on the ledger's formats. |
 | The swap names the mark's digest | Chosen. The refusal returns the mark, so a changed mark costs one round trip. |
 
@@ -26,9 +26,21 @@ The first guess was to name the task's own mark. An activation replaces only the
 The condition alone does not suffice either: one authentic watermark at one replica aborts a round, and an activation needs only a quorum. So an aggregator also checks a member of every quorum, at most 4 s before a swap.
 An activation follows 8 s in which no aggregator reached both its ledger and the replicas.
 
-What remains needs two faults together: a swap that is delayed after that check for the whole activation, and that reaches a replica which missed the activation before any aggregator has replaced its mark.
-The round is then publicly aborted, as it would be if the swap had arrived before the activation.
-This is open, and the aggregator's `tests/delayed_nodes.rs` has an expected failure for it. No fix was built: that replica cannot tell the swap from a timely one, so the new ledger would have to tell them apart, which needs the generation in each sealed watermark.
+That left a swap which is delayed for the whole activation, and reaches a replica that missed it. That replica cannot tell the swap from a timely one, so the new ledger must.
+
+| Option | Verdict |
+|---|---|
+| A restarted replica adopts its peers' later mark | It misses a replica that was paused or cut off. |
+| Ignore every watermark of an earlier generation | Those are the evidence of the receipts that the new ledger lacks. |
+| Ignore one that enough other replicas lack | One of those may lie, so it takes three of four. With one replica down, the round would wait. |
+| Ignore the watermarks of a replica with an earlier mark | A repair of the mark, or a peer's catch-up, makes them count again. |
+| The generation in each watermark, and a copy of the evidence in the ledger | Chosen. |
+
+A replica with the new mark stores no earlier generation. So the watermarks of a quorum of such replicas include all on which an answer rests, and `activate` copies them to `head/replicas/earlier-watermarks`.
+The copy is skipped for a task whose state is unconfirmed after a reboot, and then every watermark counts, as it does until the copy exists.
+Three further rules keep the evidence whole: a catch-up prefers the later generation, only watermarks of the writer's generation count toward a quorum, and a mark under an unknown key also blocks a swap.
+
+The first version raised the sealed state's version. Release 0.5.0 must still read the states after [a failed migration](bugs/failed-migration-blocks-return-to-0-5.md), so generation 0 has the earlier encoding instead, which also keeps the earlier signatures valid.
 
 ## Which keys make evidence
 

@@ -89,6 +89,7 @@ fn record_round() -> Recorder {
         task_id,
         round,
         members: MemberSet::default(),
+        generation: 0,
         exclusion: Exclusion::All,
     };
     for request in [

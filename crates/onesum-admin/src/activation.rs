@@ -192,7 +192,9 @@ impl Admin {
 impl VerifiedLedger<'_> {
     /// Fails with [`AdminError::Halted`], once the replicas hold the halt, if they lack a restored certificate.
     async fn persist_restored_records(&self) -> Result<()> {
-        self.marks.persist_head(&self.read_head().await?).await?;
+        let head = self.read_head().await?;
+        self.marks.persist_head(&head).await?;
+        self.marks.record_earlier_watermarks(&head).await?;
         self.count_uncounted_merge().await?;
         let head = match self
             .admin

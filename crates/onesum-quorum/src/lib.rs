@@ -52,7 +52,8 @@ pub use inspection::ReplicaRecords;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
 pub use link_request::LinkRequest;
 pub use onesum_enclave::message::{
-    Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,
+    Exclusion, LedgerMark, MAX_CREATED_MARK_BYTES, MAX_LEDGER_MARK_BYTES, Refusal, Status,
+    Watermark,
 };
 pub use onesum_log::{
     BaseExtension, CertifiedState, CommandError, RecoveryBase, TaskChangeError, TaskPlan,

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_enclave::message::{
-    EpochId, LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Watermark,
+    EpochId, LedgerMark, LogPosition, Refusal, Reply, Request, Role, Status, StatusReply, Watermark,
 };
 use onesum_log::VerifiedState;
 use onesum_protocol::{Digest, RoundNumber, Signed, TaskId, generate_secret};
 use tokio::time::{Instant, timeout};
 
-use crate::gather::{gather_replies, require_replica};
+use crate::gather::{gather_matching, gather_replies, require_replica};
 use crate::state::MAX_ATTEMPT_COUNT;
 use crate::{LinkError, Quorum, QuorumError, ReplicaError};
 
@@ -133,6 +133,23 @@ impl Quorum {
         Err(QuorumError::Contended)
     }
 
+    /// Returns the fresh statuses, with all tasks, of a quorum of members in one epoch that have caught up and
+    /// that `is_eligible` accepts.
+    pub async fn fetch_voter_statuses(
+        &self,
+        is_eligible: impl Fn(&Status) -> bool,
+    ) -> Result<Vec<Status>, QuorumError> {
+        let fetch_status = async |index| {
+            let (reply, position) = self.fetch_voter_status(index, Instant::now()).await?;
+            let status = &reply.status.statement;
+            (is_eligible(status).then(|| (position.epoch, status.clone())))
+                .ok_or_else(|| ReplicaError::from_invalid("its status is outdated"))
+        };
+        let (_, statuses) =
+            gather_matching(self.list_replicas(), self.quorum_size(), fetch_status).await?;
+        Ok(statuses.into_iter().map(|(_, status)| status).collect())
+    }
+
     /// Returns the fresh state of one member, which first catches up if necessary.
     pub async fn fetch_replica_state(
         &self,
@@ -141,11 +158,12 @@ impl Quorum {
         self.fetch_state_since(replica_index, Instant::now()).await
     }
 
-    async fn fetch_state_since(
+    /// Returns the status of one member, which first catches up if necessary.
+    async fn fetch_voter_status(
         &self,
         replica_index: u8,
         since: Instant,
-    ) -> Result<ReplicaState, ReplicaError> {
+    ) -> Result<(Arc<StatusReply>, LogPosition), ReplicaError> {
         let mut reply = self.fetch_shared_status(replica_index, since).await?;
         if reply.status.statement.role != Role::Voter {
             self.catch_up(replica_index, reply.boot_nonce, |_| true)
@@ -156,6 +174,16 @@ impl Quorum {
         let (Role::Voter, Some(position)) = (status.role, status.position) else {
             return Err(Refusal::NotCaughtUp.into());
         };
+        Ok((reply, position))
+    }
+
+    async fn fetch_state_since(
+        &self,
+        replica_index: u8,
+        since: Instant,
+    ) -> Result<ReplicaState, ReplicaError> {
+        let (reply, position) = self.fetch_voter_status(replica_index, since).await?;
+        let status = &reply.status.statement;
         let task = (status.tasks.get(&self.0.task_id)).ok_or(Refusal::UnknownTask)?;
         let latency = self.lock_observations(replica_index).round_trip.into();
         Ok(ReplicaState {

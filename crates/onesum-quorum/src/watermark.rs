@@ -31,7 +31,8 @@ pub struct SwapReply<T> {
 
 impl Quorum {
     /// Stores `new` durably at one replica if the replica holds `expected` for that round. It fails if
-    /// the replica then holds a ledger mark of the trust file's task that `accepts_mark` has not accepted.
+    /// the replica then holds a ledger mark of the trust file's task that `accepts_mark` has not accepted,
+    /// for the generation of `new` or an earlier one.
     pub async fn swap_watermark(
         &self,
         replica_index: u8,
@@ -39,10 +40,14 @@ impl Quorum {
         new: Signed<Watermark>,
         accepts_mark: impl Fn(&Signed<LedgerMark>) -> bool,
     ) -> Result<SwapReply<Watermark>, ReplicaError> {
-        let round = new.statement.round;
+        let Watermark {
+            round, generation, ..
+        } = new.statement;
         let build_request = |epoch| Request::SwapWatermark {
             epoch,
-            mark_digest: self.lock_observations(replica_index).accepted_mark,
+            mark_digest: (self.lock_observations(replica_index).accepted_mark)
+                .filter(|&(_, accepted_generation)| accepted_generation <= generation)
+                .map(|(digest, _)| digest),
             expected,
             new: new.clone(),
         };
@@ -50,7 +55,8 @@ impl Quorum {
         if let Err(ReplicaError::Refused(Refusal::OtherLedgerMark(mark))) = &result
             && accepts_mark(mark)
         {
-            self.lock_observations(replica_index).accepted_mark = Some(mark.statement.digest());
+            self.lock_observations(replica_index).accepted_mark =
+                Some((mark.statement.digest(), generation));
             result = self.send_swap(replica_index, build_request).await;
         }
         match result? {

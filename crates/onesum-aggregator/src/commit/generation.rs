@@ -8,7 +8,7 @@ use std::time::Duration;
 use onesum_protocol::Signed;
 use onesum_quorum::{LedgerMark, Quorum};
 use onesum_state::ledger::LedgerView;
-use onesum_state::recovery::check_generation;
+use onesum_state::recovery::{LedgerSummary, check_generation};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -33,9 +33,15 @@ impl GenerationCheck {
         }
     }
 
-    /// Whether the first task's `mark` leaves this node's ledger in place.
-    pub fn accepts_mark(&self, mark: &Signed<LedgerMark>) -> bool {
-        (self.view.head()).is_some_and(|head| check_generation(&head, &self.quorum, mark).is_ok())
+    /// Whether a replica with the first task's `mark` may store a watermark of `generation`. The signature does
+    /// not matter: this node may lack the key, and a forgery affects only the faulty replica.
+    pub fn accepts_mark(&self, mark: &Signed<LedgerMark>, generation: u64) -> bool {
+        let is_later = LedgerSummary::decode(&mark.statement.content)
+            .is_ok_and(|marked| marked.lineage.generation > generation);
+        (self.view.head()).is_some_and(|head| {
+            !(is_later && mark.statement.task_digest == head.links.epoch_digest)
+                && check_generation(&head, &self.quorum, mark).is_ok()
+        })
     }
 
     /// Fails unless a member of every quorum has recently shown an accepted mark. A replica that was down

@@ -87,6 +87,7 @@ mod tests {
                 task_id: fixture.trust.task.id(),
                 round: RoundNumber(round),
                 members: share_members(&members).read().to_set(),
+                generation: 0,
                 exclusion: if is_final { Exclusion::All } else { exclusion },
             }
         };

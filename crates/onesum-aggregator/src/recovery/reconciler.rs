@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{Certificate, Outcome};
+use onesum_protocol::{Certificate, Outcome, PublicKey};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, VerifiedState, Watermark};
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView, RoundTimerRecord};
 use onesum_state::recovery::{HeldMarks, LedgerMarks, record_log_state};
@@ -40,6 +40,8 @@ pub(crate) struct Reconciler {
 struct Evidence {
     last_outcome: Option<Certificate<Outcome>>,
     watermarks: Vec<Watermark>,
+    /// The keys whose watermarks are authentic.
+    receipt_keys: Vec<PublicKey>,
     marks: HeldMarks,
 }
 
@@ -187,6 +189,7 @@ impl Reconciler {
         Evidence {
             last_outcome: self.quorum.get_last_outcome(),
             watermarks,
+            receipt_keys: keys,
             marks,
         }
     }
@@ -236,9 +239,24 @@ impl Reconciler {
                 (self.view.get_log(watermark.round)).is_ok_and(|log| log.can_stay_open(watermark))
             },
             certified_round,
-            &evidence.watermarks,
+            &self.list_watermarks(head, evidence),
         );
         (plan != progress).then_some(plan)
+    }
+
+    /// Lists the authentic watermarks on which an answer may rest. Those of replaced ledgers come from `head`.
+    fn list_watermarks(&self, head: &Head, evidence: &Evidence) -> Vec<Watermark> {
+        let mut watermarks = evidence.watermarks.clone();
+        watermarks.retain(|watermark| !head.excludes_watermark(watermark));
+        for signed in (head.earlier_watermarks.iter()).flat_map(|record| &record.watermarks) {
+            if signed.statement.round >= head.pending_round()
+                && !watermarks.contains(&signed.statement)
+                && is_authentic(signed, &evidence.receipt_keys, self.trust.root())
+            {
+                watermarks.push(signed.statement);
+            }
+        }
+        watermarks
     }
 
     /// The transaction fails if a round has closed or ended since `head`. That also covers a log

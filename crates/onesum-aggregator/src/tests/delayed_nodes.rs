@@ -8,7 +8,7 @@ use bytes::Bytes;
 use onesum_admin::RepairMode;
 use onesum_enclave::message::{Call, Request};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{AbortReason, Digest, Document, RoundNumber};
+use onesum_protocol::{AbortReason, Digest, Document, RoundNumber, Signed};
 use onesum_quorum::testing::TestReplicas;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
@@ -319,11 +319,7 @@ async fn no_delayed_write_loses_a_receipt_after_an_activated_ledger_has_taken_me
     check_delayed_writes(Change::BusyActivation, false).await;
 }
 
-/// Known issue: A round is aborted if an aggregator's request to store a watermark is delayed for a whole
-/// `onesum activate`, and then reaches a replica that was down during the activation.
-/// Remedy: Activate while every replica runs, or stop the replaced ledger's aggregators first.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a delayed watermark aborted the round")]
 async fn a_swap_delayed_across_an_activation_loses_no_receipt_at_a_replica_that_missed_it() {
     let mut cluster = Cluster::new(2);
     let links = Vec::from_iter(cluster.enclave.to_links().into_iter().map(|inner| {
@@ -354,6 +350,8 @@ async fn a_swap_delayed_across_an_activation_loses_no_receipt_at_a_replica_that_
     let quorum = cluster.enclave.connect();
     wait_for_value(async || quorum.probe_replicas().await[3].is_ok().then_some(())).await;
     links[3].inner.send_request(swap).await.unwrap();
+    let held = quorum.fetch_replica_state(3).await.unwrap().watermarks;
+    assert_eq!(held[0].statement.members.count, 1_001);
 
     // Every quorum now includes replica 3.
     cluster.enclave.replicas[0].stop();
@@ -363,7 +361,42 @@ async fn a_swap_delayed_across_an_activation_loses_no_receipt_at_a_replica_that_
     assert_ne!(
         outcome.outcome().verdict.abort_reason(),
         Some(AbortReason::StorageLost),
-        "known issue: a delayed watermark aborted the round"
+        "a delayed watermark aborted the round"
     );
     cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_of_a_replaced_ledger_aborts_its_round_although_only_the_activation_saw_its_watermark()
+ {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    let restored_ledger = cluster.ledger.create_snapshot();
+    cluster.fill_round(&node, 1).await;
+    crash(node).await;
+
+    cluster.ledger = restored_ledger;
+    assert!(cluster.restore_and_activate(None).await.unwrap());
+    // Each replica gets a watermark of the replaced ledger that the activation did not record.
+    let quorum = cluster.enclave.connect();
+    for index in 0..4 {
+        let state = wait_for_value(async || quorum.fetch_replica_state(index).await.ok()).await;
+        let Some(held) = state.watermarks.first().map(|signed| signed.statement) else {
+            continue;
+        };
+        let mut later = held;
+        later.members.count = 1_002;
+        let later = Signed::sign(later, &cluster.enclave.fixture.receipt_key);
+        let swap = quorum.swap_watermark(index, Some(held), later, |_| true);
+        swap.await.unwrap();
+    }
+
+    let node = cluster.start_node().await;
+    assert_eq!(cluster.read_head().await.open_round(), RoundNumber(2));
+    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    assert_eq!(
+        outcome.outcome().verdict.abort_reason(),
+        Some(AbortReason::StorageLost)
+    );
 }

@@ -116,6 +116,7 @@ async fn a_forged_mark_and_watermark_abort_nothing_after_a_reboot_or_a_join() {
                 count: 60_000,
                 ..MemberSet::default()
             },
+            generation: 0,
             exclusion: Exclusion::None,
         };
         let held = state.watermarks.first().map(|held| held.statement);

@@ -354,6 +354,7 @@ async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
             count: 5_000,
             ..MemberSet::default()
         },
+        generation: 0,
         exclusion: onesum_quorum::Exclusion::All,
     };
     let forged = Signed::sign(forged, &cluster.enclave.fixture.voting_keys[0]);

@@ -98,7 +98,7 @@ impl Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 12;
+    const VERSION: u8 = 13;
 }
 
 /// The header, the deployment id, the replica index, the confirmed task and the request's tag.
@@ -376,5 +376,5 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 12;
+    const VERSION: u8 = 13;
 }

@@ -1,5 +1,9 @@
 //! The values that aggregators store in the replicas, to detect a ledger that has lost data.
 
+use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
+
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Digest, Hashable, MemberSet, RoundNumber, Signed, TaskId};
 
@@ -14,6 +18,9 @@ pub const MAX_CREATED_MARK_BYTES: usize = 5120;
 /// The most swaps in one [`Request::SwapWatermarks`](super::Request::SwapWatermarks). Each refusal can hold a mark.
 pub const MAX_GROUPED_SWAP_COUNT: usize = 64;
 
+/// Precedes a [`Watermark::generation`] above 0. No [`Exclusion`] has this tag.
+const GENERATION_TAG: u8 = 3;
+
 /// The fields of one [`Request::SwapWatermark`](super::Request::SwapWatermark).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the request documents the fields")]
@@ -27,7 +34,7 @@ pub struct WatermarkSwap {
 /// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
 ///
 /// A receipt key signs it, so that a faulty replica cannot forge one. Only a catch-up verifies that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermark {
     /// The task.
     pub task_id: TaskId,
@@ -35,8 +42,39 @@ pub struct Watermark {
     pub round: RoundNumber,
     /// The committed prefix.
     pub members: MemberSet,
+    /// The generation of the writer's ledger. Earlier releases had no such field, so 0 is not encoded, and their
+    /// signatures stay valid.
+    pub generation: u64,
     /// What it says of the other devices.
     pub exclusion: Exclusion,
+}
+
+impl BorshSerialize for Watermark {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.task_id, self.round, self.members).serialize(writer)?;
+        if self.generation > 0 {
+            (GENERATION_TAG, self.generation).serialize(writer)?;
+        }
+        self.exclusion.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Watermark {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (task_id, round, members, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (generation, tag) = match tag {
+            GENERATION_TAG => <(NonZeroU64, u8)>::deserialize_reader(reader)
+                .map(|(generation, tag)| (generation.get(), tag))?,
+            _ => (0, tag),
+        };
+        Ok(Self {
+            task_id,
+            round,
+            members,
+            generation,
+            exclusion: Exclusion::deserialize_variant(reader, tag)?,
+        })
+    }
 }
 
 /// Which devices can no longer join a watermark's round.

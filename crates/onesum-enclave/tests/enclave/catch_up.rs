@@ -211,6 +211,35 @@ fn joined_or_reverted_replica_takes_the_highest_values_and_any_other_keeps_its_o
 }
 
 #[test]
+fn catch_up_prefers_a_later_generation_to_more_members() {
+    let mut later = sign_watermark(&FOUR, ROUND, 2).statement;
+    later.generation = 1;
+    let later = Signed::sign(later, &FOUR.fixture.receipt_key);
+    let mut peers = [1, 2].map(|index| FOUR.replicas[index].clone());
+    for (peer, watermark) in (peers.iter_mut()).zip([&later, &sign_watermark(&FOUR, ROUND, 3)]) {
+        peer.handle_request(&build_swap(FOUR.epoch(), None, watermark));
+    }
+    let mut replica = FOUR.replicas[0].restart();
+    replica.handle_request(&replica.build_catch_up(&peers));
+    assert_eq!(get_task(&replica.restart()).watermarks, [later]);
+}
+
+#[test]
+fn watermark_of_generation_zero_has_only_the_encoding_of_earlier_releases() {
+    let first = sign_watermark(&FOUR, ROUND, 2).statement;
+    let prefix = borsh::to_vec(&(first.task_id, first.round, first.members)).unwrap();
+    let encode = |suffix: &[u8]| [&prefix, suffix].concat();
+    let mut later = first;
+    later.generation = 5;
+    for (watermark, suffix) in [(first, &[0][..]), (later, &[3, 5, 0, 0, 0, 0, 0, 0, 0, 0])] {
+        assert_eq!(borsh::to_vec(&watermark).unwrap(), encode(suffix));
+        assert_eq!(borsh::from_slice(&encode(suffix)).ok(), Some(watermark));
+    }
+    let explicit_zero = encode(&[3, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    assert_ne!(borsh::from_slice(&explicit_zero).ok(), Some(first));
+}
+
+#[test]
 fn catch_up_adopts_no_forged_value_and_no_watermark_of_another_task() {
     let (watermark, mark) = (sign_watermark(&FOUR, ROUND, 3), sign_mark(3, 1));
     let false_key = &FOUR.fixture.voting_keys[2];

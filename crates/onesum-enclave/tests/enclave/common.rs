@@ -274,6 +274,7 @@ pub fn sign_watermark(
             count: member_count,
             root: Digest::default(),
         },
+        generation: 0,
         exclusion: Exclusion::None,
     };
     Signed::sign(watermark, &deployment.fixture.receipt_key)

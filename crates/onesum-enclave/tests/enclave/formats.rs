@@ -391,8 +391,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 12: 5f94d6a6",
-            "enclave reply 12: 0827d2ff",
+            "enclave call 13: 5f94d6a6",
+            "enclave reply 13: 0827d2ff",
             "host frame 5: dded6f58",
             "enclave frame 4: bbc76fcb"
         ]

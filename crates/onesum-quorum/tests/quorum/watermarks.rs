@@ -254,6 +254,7 @@ pub fn sign_watermark(enclave: &TestReplicas, round: RoundNumber, count: u32) ->
             count,
             ..MemberSet::default()
         },
+        generation: 0,
         exclusion: onesum_quorum::Exclusion::None,
     };
     Signed::sign(watermark, &enclave.fixture.receipt_key)

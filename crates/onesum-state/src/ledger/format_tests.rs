@@ -7,7 +7,7 @@ use super::decision_records::DecisionClock;
 use super::decisions::DecisionVersion;
 use super::links::LinkRecord;
 use super::records::*;
-use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
+use super::replica_records::{ConfirmationBatch, EarlierWatermarks, UnconfirmedStart};
 use super::reservations::{PlanRecord, Reservations};
 use super::retention::Retention;
 
@@ -31,6 +31,7 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<Retention>(),
         fingerprint_layout::<UnconfirmedStart>(),
         fingerprint_layout::<ConfirmationBatch>(),
+        fingerprint_layout::<EarlierWatermarks>(),
     ];
     assert_eq!(
         actual,
@@ -52,6 +53,7 @@ fn no_format_changes_without_its_version() {
             "retention record 2: a77a674a",
             "unconfirmed start record 1: 81df412c",
             "confirmation batch 1: d7165af2",
+            "earlier watermarks record 1: e44dcb19",
         ]
     );
 }

@@ -8,6 +8,7 @@ use onesum_protocol::{
     Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
     RoundNumber, RoundSettings, TaskParameters, Trust, Witness,
 };
+use onesum_quorum::Watermark;
 use onesum_storage::{
     ClusterMap, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
 };
@@ -19,7 +20,7 @@ use super::records::{
     Duty, LastRound, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, RoundTimerRecord,
     Schedule,
 };
-use super::replica_records::UnconfirmedStart;
+use super::replica_records::{EarlierWatermarks, UnconfirmedStart};
 use super::reservations::{PlanRecord, Reservations};
 use super::retention::Retention;
 use super::settings::select_settings;
@@ -86,6 +87,8 @@ pub struct Head {
     pub pending_witness: Option<Versioned<Witness>>,
     /// Present while decisions wait for the confirmation of the replicas' states.
     pub unconfirmed_start: Option<Versioned<UnconfirmedStart>>,
+    /// Present after an activation in this epoch.
+    pub earlier_watermarks: Option<EarlierWatermarks>,
     /// The bytes of one upload, on which the deadline after a restart depends.
     pub upload_size: usize,
     /// The snapshot holds every write that had finished by this time, and possibly later ones.
@@ -159,6 +162,11 @@ impl Head {
         };
         let last_round = find(keys::LAST_ROUND).map(Versioned::<LastRound>::decode);
         let open_task = task.for_round(schedule.value.open_round);
+        let earlier_watermarks = (find(keys::EARLIER_WATERMARKS))
+            .map(Versioned::<EarlierWatermarks>::decode)
+            .transpose()?
+            .map(|record| record.value)
+            .filter(|record| record.epoch_digest == links.epoch_digest);
         let mut head = Self {
             settings: select_settings(&map.value, task.id(), first_settings),
             last_round: last_round.transpose()?.map(|record| record.value.0),
@@ -191,6 +199,7 @@ impl Head {
             unconfirmed_start: find(keys::UNCONFIRMED_START)
                 .map(Versioned::decode)
                 .transpose()?,
+            earlier_watermarks,
             upload_size: open_task.compute_upload_size(task.replica_set().replica_count()),
             read_at,
         };
@@ -251,6 +260,16 @@ impl Head {
     /// Returns the lineage, or the default if there is no record.
     pub fn get_lineage(&self) -> Lineage {
         (self.lineage.as_ref()).map_or_else(Lineage::default, |lineage| lineage.value.clone())
+    }
+
+    /// Returns the generation of [`Self::get_lineage`].
+    pub fn get_generation(&self) -> u64 {
+        (self.lineage.as_ref()).map_or(0, |lineage| lineage.value.generation)
+    }
+
+    /// Whether `watermark` is of a replaced ledger, and too few replicas stored it for any answer to rest on it.
+    pub fn excludes_watermark(&self, watermark: &Watermark) -> bool {
+        (self.earlier_watermarks.iter()).any(|record| record.excludes(watermark))
     }
 
     /// Builds the transaction that replaces the lineage, unless that or the open round has changed.

@@ -20,6 +20,7 @@
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
 //! | `head/plans/N` | `PlanRecord` | once, for the trainer |
+//! | `head/replicas/earlier-watermarks` | `EarlierWatermarks` | by `onesum activate`, once a quorum of replicas holds the new generation |
 //! | `head/replicas/repair-fence` | empty | before the repair of a replica that has joined; every batch requires the version that preceded its certificate |
 //! | `head/replicas/unconfirmed` | `UnconfirmedStart` | after a reboot of the replicas' hosts; deleted once their states are confirmed |
 //! | `head/reservations/N` | `Reservations` | by each node, before it grants more than its share covers |
@@ -87,6 +88,7 @@ pub const ROLLBACK: &str = "head/rollback";
 /// The key of the witness that has yet to be compared with the replicas.
 pub const PENDING_WITNESS: &str = "head/witness";
 pub(crate) const REPLICA_PREFIX: &str = "head/replicas/";
+pub(crate) const EARLIER_WATERMARKS: &str = "head/replicas/earlier-watermarks";
 pub(crate) const REPAIR_FENCE: &str = "head/replicas/repair-fence";
 pub(crate) const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
 /// The prefix of the [`NodeRecord`](super::NodeRecord)s.

@@ -59,7 +59,7 @@ pub use records::{
     RangeRecord, RoundTimerRecord,
 };
 pub use records::{Extension, LeaseRecord, RoundModel, Schedule, Supply};
-pub use replica_records::UnconfirmedStart;
+pub use replica_records::{EarlierWatermarks, UnconfirmedStart};
 pub use reservations::{Hold, PlanRecord, ReservationShare, Reservations};
 pub use retention::Retention;
 pub use revocations::{Revocations, read_revoked_devices, read_shards};

@@ -1,5 +1,6 @@
 //! Compares the ledger with what the replicas hold.
 
+mod activation;
 mod contest;
 mod earlier_summaries;
 mod history;
