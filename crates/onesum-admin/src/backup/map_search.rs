@@ -256,7 +256,10 @@ impl Admin {
             if let Ok(Some(content)) = read_first.await
                 && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&content)
             {
-                return match certificate.has_votes_of(self.get_root_task()) {
+                // Without a ledger, the keys of the replicas after a roster change are unknown.
+                let task = self.get_root_task();
+                let has_task_id = certificate.statement.descriptor.task_id() == task.id();
+                return match has_task_id || certificate.has_votes_of(task) {
                     true => Ok(()),
                     false => Err(AdminError::OtherTask(store.address.to_string())),
                 };
