@@ -10,6 +10,4 @@
 
 **Cost.** During that time, a silent store delays a backup by its timeouts.
 
-**Not examined.** By reading, `restore` may call a model missing from the same evidence, and `find_latest_certificate` ignores whether its listing was complete.
-
 **Test.** `a_backup_has_the_model_that_only_a_slow_store_has` in `onesum-aggregator`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only `--accept-lost-results` rewrote the record of accepted losses.
 
-**Fix.** Each check removes from the record what is present again. `restore` makes no such check, so a file that is lost again before the next `repair` still counts as accepted.
+**Fix.** Each check removes from the record what is present again. `restore` makes that check too, if the ledger is active and has such a record.
 
 **Cost.** One more read of the ledger for each task.
 

@@ -64,7 +64,8 @@ def test_repair_fails_for_each_new_loss_until_it_is_restored_or_accepted(start_d
     deployment.expect_refusal("repair", "rounds 4 to 4 of the task german")
 
 
-def test_repair_reports_another_loss_of_restored_files(start_deployment):
+@pytest.mark.parametrize("is_repaired", [True, False], ids=["repaired", "only_restored"])
+def test_repair_reports_another_loss_of_restored_files(start_deployment, is_repaired):
     deployment = start_deployment()
     deployment.create_schema_task()
     deployment.run_admin("backup", deployment.backup)
@@ -76,7 +77,8 @@ def test_repair_reports_another_loss_of_restored_files(start_deployment):
     deployment.run_admin("restore", deployment.backup)
     deployment.run_admin("repair", "--accept-lost-results")
     deployment.run_admin("restore", later_backup)
-    deployment.run_admin("repair")
+    if is_repaired:
+        deployment.run_admin("repair")
 
     deployment.replace_stores()
     deployment.run_admin("restore", deployment.backup)

@@ -12,8 +12,8 @@ use onesum_state::catalogue::{list_missing_schemas, read_records};
 use onesum_state::ledger::{Head, build_task_prefix};
 use onesum_storage::{BlobError, BlobStore, Transaction};
 
-use crate::VerifiedLedger;
 use crate::error::{AdminError, Result};
+use crate::{Admin, VerifiedLedger};
 
 /// Each task has its own.
 const ACCEPTED_LOSSES_KEY: &str = "archive/accepted-losses";
@@ -49,6 +49,21 @@ pub(crate) struct CertifiedHead {
     pub pending_round: RoundNumber,
     /// The latest certificates of the head and of the replicas, which may have yet to reach the stores.
     pub certificates: Vec<Certificate<Outcome>>,
+}
+
+impl Admin {
+    /// Removes the files that are present again from each task's accepted losses, so that another loss is reported.
+    pub(crate) async fn prune_accepted_losses(&self) -> Result<()> {
+        let ledger = self.get_ledger();
+        let task_ids = read_records(ledger).await?.into_keys();
+        for prefix in task_ids.map(build_task_prefix).chain([String::new()]) {
+            if ledger.get(&(prefix + ACCEPTED_LOSSES_KEY)).await?.is_some() {
+                let ledger = self.verify_ledger().await?;
+                return (ledger.list_missing_files(LostResults::Refuse).await).map(drop);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl VerifiedLedger<'_> {

@@ -23,16 +23,29 @@ pub(crate) async fn read_certificates(
     Ok(certificates)
 }
 
-/// Returns the latest such certificate from `first_round` on. The search ends at the first later group
+/// The result of [`find_latest_certificate`].
+pub struct CertificateSearch {
+    /// The latest certificate that the stores which answered have.
+    pub latest: Option<Certificate<Outcome>>,
+    /// Whether every store answered. Otherwise another may have the only copy of a later one.
+    pub is_complete: bool,
+}
+
+/// Finds the latest such certificate from `first_round` on. The search ends at the first later group
 /// of rounds that has none.
 pub async fn find_latest_certificate(
     blobs: &BlobStore,
     task: &Task,
     first_round: RoundNumber,
-) -> Result<Option<Certificate<Outcome>>> {
+    waits_for_slow_stores: bool,
+) -> Result<CertificateSearch> {
     let (first_group, mut latest) = (first_round.0 / OUTCOME_GROUP_SIZE, None);
+    let mut is_complete = true;
     for group in first_group.. {
-        let mut names = blobs.list(&build_outcome_group_directory(group)).await?;
+        let directory = build_outcome_group_directory(group);
+        let listing = (blobs.collect_listing(&directory, waits_for_slow_stores)).await?;
+        is_complete &= listing.is_complete;
+        let mut names = listing.names;
         names.retain(|name| parse_certified_round(name) >= Some(first_round));
         if names.is_empty() && group > first_group {
             break;
@@ -41,7 +54,10 @@ pub async fn find_latest_certificate(
             .await?
             .or(latest);
     }
-    Ok(latest)
+    Ok(CertificateSearch {
+        latest,
+        is_complete,
+    })
 }
 
 /// Returns the latest such certificate among `names`.

@@ -111,6 +111,12 @@ impl Admin {
             true => Some(register.get_ledger_id(&marks.read_head().await?)),
             false => None,
         };
+        if (&replica_error, &replaced_ledger_id) == (&None, &None)
+            && matches!(copy_result, Ok((Some(_), _)))
+            && let Err(error) = self.prune_accepted_losses().await
+        {
+            tracing::warn!(%error, "cannot update the accepted losses; run `onesum repair`");
+        }
         match copy_result {
             Ok((backup, missing_models)) => Ok(RestoreReport {
                 backup,
@@ -259,7 +265,10 @@ impl Admin {
         let mut missing = Vec::new();
         for (round, digest) in models {
             let directory = build_model_directory(round, digest);
-            if self.get_blobs().list(&directory).await?.is_empty() {
+            // After a format, a slow store may have the only copy.
+            if self.get_blobs().list(&directory).await?.is_empty()
+                && (self.get_blobs().list_every_store(&directory).await?).is_empty()
+            {
                 missing.push((round, digest));
             }
         }

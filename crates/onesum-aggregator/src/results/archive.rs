@@ -189,8 +189,13 @@ impl Archive {
     /// gap can begin too early, since a recovery does not read the stores.
     async fn has_later_certificate(&self, round: RoundNumber) -> Result<bool> {
         let task = &self.trust.get().task;
-        let latest = find_latest_certificate(&self.blobs, task, round.next()).await?;
-        Ok(latest.is_some_and(|latest| is_same_epoch(task, round, latest.statement.round())))
+        let search = find_latest_certificate(&self.blobs, task, round.next(), false).await?;
+        let has_certificate =
+            (search.latest).is_some_and(|last| is_same_epoch(task, round, last.statement.round()));
+        // A store that did not answer may have the only copy.
+        (has_certificate || search.is_complete)
+            .then_some(has_certificate)
+            .ok_or(AggregatorError::OutcomeMissing(round))
     }
 
     /// Returns the outcome of a round before the pending round of `head`.

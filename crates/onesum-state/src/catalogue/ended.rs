@@ -30,8 +30,9 @@ pub async fn open_task(
         // The log deleted the task while no record here followed it, so only the stores have its outcomes.
         let stored = match record.last_outcome {
             None => {
-                find_latest_certificate(blobs, &head.trust.task, head.find_uncertified_round())
-                    .await?
+                // The first search fixes the task's last round, so it waits for a slow store.
+                let (task, first_round) = (&head.trust.task, head.find_uncertified_round());
+                (find_latest_certificate(blobs, task, first_round, !head.has_ended()).await?).latest
             }
             Some(_) => None,
         };

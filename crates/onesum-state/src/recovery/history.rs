@@ -64,7 +64,10 @@ impl History {
     /// Records the stores' latest certificate, of this epoch or of the one that would follow it.
     pub async fn record_stored_certificate(&self) -> Result<()> {
         let head = self.read_head().await?;
-        let find_latest = |round| find_latest_certificate(&self.blobs, &head.trust.task, round);
+        let find_latest = async |round| -> Result<_> {
+            let search = find_latest_certificate(&self.blobs, &head.trust.task, round, false);
+            Ok(search.await?.latest)
+        };
         let (of_this_epoch, of_next_epoch) = tokio::try_join!(
             biased;
             find_latest(head.pending_round()),

@@ -179,7 +179,8 @@ impl BlobStore {
         Ok(self.collect_listing(directory, true).await?.names)
     }
 
-    async fn collect_listing(
+    /// Like [`Self::read_listing`]. With `waits_for_slow_stores`, it waits as [`Self::list_every_store`] does.
+    pub async fn collect_listing(
         &self,
         directory: &str,
         waits_for_slow_stores: bool,
