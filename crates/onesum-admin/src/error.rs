@@ -79,6 +79,10 @@ pub enum AdminError {
         error: BackendError,
     },
     #[error(
+        "{0} is the only store of the archive, and still has its results; move it with all its files and without --format, or use `onesum add-store` and `onesum remove-store`"
+    )]
+    OnlyArchiveStore(StoreId),
+    #[error(
         "{id} at {address} already has the label {found}, and only an empty volume can be formatted; if only the ledger is lost, run `onesum restore`"
     )]
     VolumeInUse {
@@ -105,7 +109,7 @@ pub enum AdminError {
     )]
     OtherStoreId { expected: StoreId, actual: StoreId },
     #[error(
-        "{failed} takes no write ({reason}), and the removal of {removed} needs it for the archive; start or replace it first"
+        "{failed} takes no write ({reason}), and the removal of {removed} needs it; start or replace it first"
     )]
     ArchiveIncomplete {
         removed: StoreId,

@@ -56,6 +56,12 @@ impl VerifiedLedger<'_> {
         sign_roster_change(&state, owner_keys, ChainReserve::Keep, edit)
     }
 
+    /// Fails if the chain has no room for [`Self::sign_roster_change`].
+    pub async fn require_chain_room(&self) -> Result<()> {
+        let state = self.marks.quorum.fetch_state().await?;
+        check_chain_size(state.chain().links(), ChainReserve::Keep)
+    }
+
     /// Has the replicas decide the policy that `edit` makes of the current one, and records it in the ledger.
     /// It changes nothing if the current owners have signed the same policy.
     pub async fn change_policy(

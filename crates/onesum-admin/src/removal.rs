@@ -130,12 +130,19 @@ impl VerifiedLedger<'_> {
     }
 }
 
-/// Requires every store of the archive other than `removed` to take a write.
+/// Requires every store of the archive other than `removed` to take a write, and enough others for a checkpoint.
 async fn check_archive_without(stores: &StoreSet, removed: StoreId) -> Result<()> {
-    let archive_ids = stores.list_archive_ids();
-    let is_needed = |id| id != removed && archive_ids.contains(&id);
-    for backend in stores.check_backends(is_needed).await {
-        if let Some(reason) = backend.error {
+    let (archive_ids, backends) = (
+        stores.list_archive_ids(),
+        stores.check_backends(|id| id != removed).await,
+    );
+    let is_working =
+        |id| (backends.iter()).any(|backend| backend.id == id && backend.error.is_none());
+    let has_enough_stores = stores.can_replicate_checkpoints(is_working);
+    for backend in backends {
+        if let Some(reason) = backend.error
+            && (archive_ids.contains(&backend.id) || !has_enough_stores)
+        {
             return Err(AdminError::ArchiveIncomplete {
                 removed,
                 failed: backend.id,

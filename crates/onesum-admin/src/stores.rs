@@ -136,6 +136,16 @@ impl VerifiedLedger<'_> {
             Ok(map.validate()?)
         };
         apply_change(&mut map.clone())?;
+        if change.is_formatted && *address != old.address && map.list_archive_ids() == [id] {
+            let has_blobs = async {
+                let source = self.admin.open_target(id, &old.address)?;
+                source.has_blobs(map.get_label(old)).await
+            };
+            // A disk that does not answer with its label is lost.
+            if has_blobs.await.unwrap_or(false) {
+                return Err(AdminError::OnlyArchiveStore(id));
+            }
+        }
         if !is_repetition {
             let address = address.to_string();
             let condition = match found {

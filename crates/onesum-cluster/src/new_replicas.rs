@@ -115,6 +115,7 @@ impl Deployment {
                 replicas
             }
             abandoned => {
+                (session.admin.verify_ledger().await?.require_chain_room()).await?;
                 (abandoned.iter().flatten())
                     .try_for_each(|replica| self.delete_node(&replica.node))?;
                 self.write_new_replicas(&nodes, binary, &session.admin.read_trust().await?)?

@@ -13,13 +13,16 @@ use crate::recovery::record_outcome;
 async fn replace_measurement(deployment: &Deployment, byte: u8) -> Result<(), AdminError> {
     let (admin, owner_keys) = (deployment.connect(), &deployment.enclave.fixture.owner_keys);
     let ledger = admin.verify_ledger().await?;
+    let room = ledger.require_chain_room().await;
     let signing = ledger.sign_roster_change([&owner_keys[1], &owner_keys[2]], |roster| {
         roster.measurements.truncate(1);
         roster
             .measurements
             .extend((1..16).map(|index| Digest::hash_bytes(&[byte, index])));
     });
-    let request = signing.await?.unwrap();
+    let request = signing.await;
+    assert_eq!(room.is_ok(), request.is_ok());
+    let request = request?.unwrap();
     deployment.enclave.permit_link(&request);
     ledger.begin_roster_change(&request).await?;
     admin.complete_link().await.map(drop)

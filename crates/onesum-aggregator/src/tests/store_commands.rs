@@ -1,6 +1,8 @@
 //! The operator's commands, on stores that are silent or draining, and on an outdated ledger.
 
-use onesum_admin::{AdminError, BackupManifest, LostResults, RepairMode, ResultRetention};
+use onesum_admin::{
+    AdminError, BackupManifest, LostResults, RepairMode, ResultRetention, StoreChange,
+};
 use onesum_protocol::{RoundNumber, Verdict};
 use onesum_state::blobs::build_result_name;
 use onesum_state::ledger::keys;
@@ -128,4 +130,48 @@ async fn an_unmounted_store_with_the_only_copy_of_one_file_of_a_round_is_not_rem
     let ledger = cluster.verify_ledger().await;
     let report = ledger.remove_store(StoreId(0), LostResults::Refuse).await;
     assert!(report.unwrap().is_complete());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_working_store_of_a_second_zone_does_not_drain() {
+    let cluster = Cluster::with_zones(&["a", "a", "a", "b", "c"], 3);
+    cluster.stores[4].clear();
+    let ledger = cluster.verify_ledger().await;
+    let result = ledger.remove_store(StoreId(3), LostResults::Refuse).await;
+    assert_eq!(
+        ledger.fetch_map().await.unwrap().find_draining_store(),
+        None
+    );
+    assert!(
+        matches!(
+            result,
+            Err(AdminError::ArchiveIncomplete {
+                failed: StoreId(4),
+                ..
+            })
+        ),
+        "{result:?}"
+    );
+    let report = ledger.remove_store(StoreId(4), LostResults::Refuse).await;
+    assert!(report.unwrap().is_complete());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_replaces_the_only_store_of_the_archive_only_once_that_is_lost() {
+    let cluster = Cluster::with_zones(&["a", "b"], 1);
+    let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
+    blobs.put("results/1", "sum".into()).await.unwrap();
+    let change = StoreChange {
+        address: Some("blobs/new".parse().unwrap()),
+        zone: None,
+        is_formatted: true,
+    };
+    let ledger = cluster.verify_ledger().await;
+    let result = ledger.set_store(StoreId(0), change.clone()).await;
+    assert!(
+        matches!(result, Err(AdminError::OnlyArchiveStore(_))),
+        "{result:?}"
+    );
+    cluster.stores[0].clear();
+    ledger.set_store(StoreId(0), change).await.unwrap();
 }

@@ -86,6 +86,16 @@ impl StoreSet {
         })
     }
 
+    /// Like [`Self::can_store_results`], for the two copies of a checkpoint. A draining store takes none.
+    pub fn can_replicate_checkpoints(&self, is_working: impl Fn(StoreId) -> bool) -> bool {
+        self.get_list().is_ok_and(|stores| {
+            let working = (stores.clients.iter())
+                .filter(|client| is_working(client.id) && !stores.is_draining(client));
+            (stores.checkpoint_requirement)
+                .is_met(&Vec::from_iter(working.map(|client| &client.zone)))
+        })
+    }
+
     /// Returns the failure of each store that does not answer or has a wrong label. It writes nothing.
     pub async fn check_labels(&self) -> Vec<BackendFailure> {
         let stores = self.get_list();
