@@ -30,6 +30,9 @@ use crate::{ClusterError, files, layout};
 const AUTHORITIES_FILE: &str = "policy/authorities.pem";
 const REVOCATION_LIST_FILE: &str = "policy/revoked.crl";
 const CONFIG_FILE: &str = "policy/etcd.yaml";
+/// The contents of [`layout::ETCD_JOIN_FILE`] under which etcd has written [`MEMBER_DIRECTORY`].
+const MEMBER_ID_FILE: &str = "data/member-id";
+const MEMBER_DIRECTORY: &str = "data/member";
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The time between the restarts of two consecutive members, so that the others keep their quorum.
@@ -63,6 +66,7 @@ pub async fn run_guarded_etcd(
 ) -> Result<Option<ExitStatus>, ClusterError> {
     let mut config = files::read_text(config_path)?.replace("\r\n", "\n");
     if Path::new(layout::ETCD_JOIN_FILE).exists() {
+        discard_removed_member()?;
         config = config.replace("cluster-state: new", "cluster-state: existing");
     }
     let member = Member::open(&config, config_path).await?;
@@ -71,6 +75,22 @@ pub async fn run_guarded_etcd(
         never = member.receive_policies() => match never {},
         never = member.acknowledge_policies() => match never {},
     }
+}
+
+/// Deletes etcd's data if a repeated `onesum replace-host` has removed its member, and added another for this host.
+fn discard_removed_member() -> Result<(), ClusterError> {
+    let (member_id, path) = (
+        files::read_text(layout::ETCD_JOIN_FILE.as_ref())?,
+        Path::new(MEMBER_ID_FILE),
+    );
+    let held_id = path.exists().then(|| files::read_text(path)).transpose()?;
+    // Release 0.5.0 wrote no id.
+    if held_id.unwrap_or_default() == member_id {
+        return Ok(());
+    }
+    files::remove_directory(MEMBER_DIRECTORY.as_ref())?;
+    // Its rename syncs the directory, and so also the deletion.
+    write_changed_file(MEMBER_ID_FILE, member_id.as_bytes())
 }
 
 impl Member {

@@ -12,7 +12,8 @@ use onesum_fs::ignore_not_found;
 use onesum_state::ClusterAccess;
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::{
-    ClusterMap, LedgerConfig, StoreRecord, Zone, replace_etcd_member, set_etcd_peer_url,
+    ClusterMap, LedgerConfig, StoreRecord, Zone, has_etcd_member, replace_etcd_member,
+    set_etcd_peer_url,
 };
 use onesum_transport::pki::CertificateUsage;
 use tokio::time::sleep;
@@ -102,6 +103,7 @@ impl Deployment {
             .map_err(files::map_io_error("read", &record_path))?;
         let has_record = earlier_record.as_deref() == Some(record.as_bytes());
         let is_started = has_started_replacement(&nodes, has_record).await?;
+        let mut member_id = 0;
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
             let (endpoints, peer_url) =
                 announce_etcd_member(&admin, &mut access, &spec, member).await?;
@@ -116,12 +118,13 @@ impl Deployment {
                     other_urls.extend(NodeAddress::describe(&spec, other)?.peer_url);
                 }
                 let tls = &access.internal_tls;
-                replace_etcd_member(&endpoints, tls, &name, &peer_url, &other_urls).await?;
+                member_id =
+                    replace_etcd_member(&endpoints, tls, &name, &peer_url, &other_urls).await?;
             }
         }
         if !is_started {
             (lost.iter()).try_for_each(|node| self.open_certificate_records().revoke_node(node))?;
-            self.write_lost_nodes(&spec, &nodes)?;
+            self.write_lost_nodes(&spec, &nodes, member_id)?;
             files::write_file(&record_path, &record, Mode::Public)?;
             files::sync_filesystem(&self.directory)?;
         }
@@ -138,6 +141,9 @@ impl Deployment {
                 let zone = moved.and_then(|host| host.zone.clone());
                 move_store(&access, node, zone, true).await?;
             }
+        }
+        if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
+            wait_for_etcd_member(&access, &member.get_name(), deadline).await?;
         }
         fs::remove_file(&record_path).map_err(files::map_io_error("remove", &record_path))?;
         self.replace_spec(spec)?;
@@ -190,10 +196,12 @@ impl Deployment {
         is_served
     }
 
+    /// `member_id` is that of the new etcd member, if `nodes` have one.
     fn write_lost_nodes(
         &self,
         spec: &DeploymentSpec,
         nodes: &[Placement],
+        member_id: u64,
     ) -> Result<(), ClusterError> {
         let mut writer = NodeWriter {
             directory: &self.directory,
@@ -213,7 +221,8 @@ impl Deployment {
                 _ => {
                     writer.write_etcd_member(node, &peer_urls)?;
                     let directory = node.resolve_directory(&self.directory);
-                    files::write_file(&directory.join(layout::ETCD_JOIN_FILE), "", Mode::Public)?;
+                    let path = directory.join(layout::ETCD_JOIN_FILE);
+                    files::write_file(&path, format!("{member_id:x}"), Mode::Public)?;
                 }
             }
             manifest::append_to_manifest(
@@ -370,6 +379,24 @@ async fn wait_for_node(node: &Placement, deadline: Instant) {
     {
         sleep(RETRY_INTERVAL).await;
     }
+}
+
+/// A host that lacks its update listens for a moment with the data of a removed member, so its port proves nothing.
+async fn wait_for_etcd_member(
+    access: &ClusterAccess,
+    name: &str,
+    deadline: Instant,
+) -> Result<(), ClusterError> {
+    let LedgerConfig::Etcd { endpoints, .. } = &access.ledger else {
+        return Ok(());
+    };
+    while !has_etcd_member(endpoints, &access.internal_tls, name).await? {
+        if Instant::now() >= deadline {
+            return Err(ClusterError::RestartTimeout(name.to_owned()));
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Enters the address of `store`, and any new `zone`, in the cluster map, once its disk is served there. With `is_formatted`, that disk is new.

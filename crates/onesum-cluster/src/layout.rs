@@ -84,7 +84,7 @@ pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
 pub(crate) const STAGED_TLS_AUTHORITY_FILE: &str = "tls-authority.staged.key";
 pub(crate) const EARLIER_TLS_AUTHORITIES_DIRECTORY: &str = "earlier-tls-authorities";
 pub(crate) const ETCD_PID_FILE: &str = "policy/etcd.pid";
-/// Makes a new etcd member join a running cluster. It is among the data, so that no backup has it.
+/// Makes a new etcd member join a running cluster. It has the member's id, and is among the data, so that no backup has it.
 pub(crate) const ETCD_JOIN_FILE: &str = "data/replacement";
 /// In a replica's directory of a host's update: a link that the update permits.
 pub(crate) const PERMIT_REQUEST_FILE: &str = "permit-request.bin";

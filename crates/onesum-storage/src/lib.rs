@@ -24,7 +24,7 @@ pub use cluster_map::{ClusterMap, MapError, StoreRecord, StoreState, TaskSetting
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
     LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MIN_LEDGER_RATE, MemberHealth,
-    Position, Record, Snapshot, Transaction, Version, create_ledger, open_ledger,
+    Position, Record, Snapshot, Transaction, Version, create_ledger, has_etcd_member, open_ledger,
     replace_etcd_member, set_etcd_peer_url,
 };
 pub use names::{ParseError, StoreAddress, StoreId, Zone};

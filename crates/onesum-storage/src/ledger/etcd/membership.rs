@@ -42,19 +42,19 @@ pub async fn set_etcd_peer_url(
 }
 
 /// Removes the member `name`, whose data is lost, and lets an empty one join at `peer_url`. It can be repeated,
-/// also with another `peer_url`. `other_peer_urls` are those of the other members.
+/// also with another `peer_url`. `other_peer_urls` are those of the other members. Returns the new member's id.
 pub async fn replace_etcd_member(
     endpoints: &[Url],
     tls: &ClientTls,
     name: &str,
     peer_url: &str,
     other_peer_urls: &[String],
-) -> Result<(), LedgerError> {
+) -> Result<u64, LedgerError> {
     let (cluster, peer_urls) = (
         EtcdLedger::open(endpoints, "", Some(tls))?.cluster,
         vec![peer_url.to_owned()],
     );
-    let replace_member = async || -> Result<(), tonic::Status> {
+    let replace_member = async || -> Result<u64, tonic::Status> {
         let members = cluster
             .send_with_retries(MemberListRequest {})
             .await?
@@ -70,28 +70,40 @@ pub async fn replace_etcd_member(
                 .send_once(MemberRemoveRequest { id: member.id })
                 .await?;
         }
-        if (members.iter()).any(|member| !is_replaced(&member) && member.peer_urls == peer_urls) {
-            return Ok(());
+        let is_added =
+            |member: &&ListedMember| !is_replaced(member) && member.peer_urls == peer_urls;
+        if let Some(member) = members.iter().find(is_added) {
+            return Ok(member.id);
         }
-        cluster
-            .send_once(MemberAddRequest {
-                peer_urls: peer_urls.clone(),
-            })
-            .await
+        let peer_urls = peer_urls.clone();
+        let response = cluster.send_once(MemberAddRequest { peer_urls }).await?;
+        (response.member.map(|member| member.id))
+            .ok_or_else(|| tonic::Status::internal("the reply lacks the added member"))
     };
     retry_change(replace_member).await
 }
 
+/// Whether the member `name` of the cluster at `endpoints` has joined it, which gives a member its name.
+pub async fn has_etcd_member(
+    endpoints: &[Url],
+    tls: &ClientTls,
+    name: &str,
+) -> Result<bool, LedgerError> {
+    let cluster = EtcdLedger::open(endpoints, "", Some(tls))?.cluster;
+    let response = retry_change(|| cluster.send_with_retries(MemberListRequest {})).await?;
+    Ok(response.members.iter().any(|member| member.name == name))
+}
+
 /// Repeats `change_members` until it succeeds. etcd refuses a change until its members have been connected for 5 s.
 /// Its leader also ignores a change, without a reply, while it has not applied the previous one.
-async fn retry_change<F: Future<Output = Result<(), tonic::Status>>>(
+async fn retry_change<T, F: Future<Output = Result<T, tonic::Status>>>(
     change_members: impl Fn() -> F,
-) -> Result<(), LedgerError> {
+) -> Result<T, LedgerError> {
     let mut last_error = "no member answers".to_owned();
     let attempts = async {
         loop {
             match timeout(REQUEST_TIMEOUT, change_members()).await {
-                Ok(Ok(())) => return,
+                Ok(Ok(value)) => return value,
                 Ok(Err(status)) => status.message().clone_into(&mut last_error),
                 Err(_) => {}
             }
@@ -121,7 +133,13 @@ struct MemberAddRequest {
 
 impl Request for MemberAddRequest {
     const METHOD: &str = "/etcdserverpb.Cluster/MemberAdd";
-    type Response = ();
+    type Response = MemberAddResponse;
+}
+
+#[derive(Message)]
+struct MemberAddResponse {
+    #[prost(message, optional, tag = "2")]
+    member: Option<ListedMember>,
 }
 
 #[derive(Clone, Message)]
