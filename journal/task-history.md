@@ -17,7 +17,7 @@ A missing fact is unknown. It permits no deletion, and a later source can add it
 | The last round | The record, the head, and the log's state or `deleted_tasks` |
 | The final retention boundary | The record, before the log deletes the mark |
 | A live task's schemas | The stores and the ledger |
-| The tasks, if every host is lost | A backup, and `DIR/authority/task-history` |
+| The tasks, if every host is lost | A backup, `DIR/authority/task-history`, and each delegate's `KEY.history` |
 
 Every write of a record merges it with the ledger's. Commands take the rounds that must exist from the replicas' state, and the schemas from the records.
 
@@ -44,6 +44,20 @@ built in three writes. Each of those heads derived too late a boundary, so the l
 
 The first design gave the catalogue's record a revision number. A merge needs none, and also completes a record from an older backup.
 
+## Changes by remote delegates
+
+After the loss of every host, the operator's files are the same whether or not a remote delegate has changed a task since the backup. So a recovery either hears from that delegate, or can undo its change.
+
+| Option | Verdict |
+|---|---|
+| Devices refuse an earlier spec | No certificate shows a retirement to a device, and a device that never saw the change joins anyway |
+| The tasks pause after the recovery, until a delegate confirms | It needs a new request of the log. A repeated reshape would also apply only after eight rounds with the old floor. |
+| A change waits for the next backup | That refuses work in every deployment |
+| The delegate keeps the certified state, and `recover` asks for it first | Chosen. It changes no format, and the recovery's first round has the right spec. |
+
+`recover` asks whenever no replica has a state, since it cannot tell a surviving ledger from a reverted one. No signature covers a record, so a delegate's history supplies only the records under its name prefix.
+A history that cannot be written gives a warning, because a key on a read-only mount must keep working. The owners then have to ask that delegate.
+
 ## What remains
 
-A change that a delegate makes without `DIR` is undone if every host is lost before a backup or a later command has recorded it.
+`recover` does not ask for the history of a copy of the authority's own `delegate.key`. Nothing shows that such a copy exists, so every deployment would have to waive that key in each such recovery, and the waiver would then mean nothing.

@@ -4,10 +4,8 @@
 
 **How it showed.** `recover --backup` waited, while each replica exited because its enclave binary was of release 0.5.0.
 
-**Cause.** A replica's backup has its binary, and a trust file without the new measurement. The rebuild delivers both unchanged.
+**Cause.** A replica's backup has its binary, and a trust file without the new measurement. The rebuild delivered both unchanged.
 
-**Fix.** Only the runbook has changed: its first step replaces the two files. Still open: the command neither replaces them nor refuses at once.
+**Fix.** `recover` replaces each undelivered binary that this release or the roster does not accept with the one beside `onesum`, and gives that host the current trust file. If the roster lacks that binary too, it fails at once.
 
-**Cost.** One more step for backups from before a migration.
-
-**Test.** None in the project. The runbook's step was run once on real processes, after a migration from release 0.5.0.
+**Test.** `test_a_rebuild_replaces_the_outdated_binaries_in_the_hosts_backups`, whose binaries have an edited release.

@@ -6,10 +6,12 @@
 
 **Cause.** A recovery takes the tasks from its base state, and the owners kept only links and policies.
 
-**Fix.** `onesum task` with `DIR` keeps the certified state, the records and the schemas in `DIR/authority/task-history`, and `recover` prefers the latest state. An aggregator also archives the state before each record.
+**Fix.** Each change keeps the certified state, the records and the schemas: in `DIR/authority/task-history`, or without `DIR` and from Python in `KEY.history` beside the delegate's key. `recover` prefers the latest state.
+If no replica has a state, it refuses until it has each delegate's history, or the owners waive one. An aggregator also archives the state before each record. [The decision](../task-history.md#changes-by-remote-delegates) has the alternatives.
 
-A change without `DIR` is still undone if no backup or later command has recorded it, since no surviving file of the operator has it. Pausing every task after a recovery would close that, but needs a delegate's confirmation as a new request of the log. That case is a known issue.
+**Still open.** `recover` reads the history of the authority's own `delegate.key` only beside that file. It does not ask for that of a copy on another machine, since no surviving file shows that a copy exists.
 
-**Cost.** A change with `DIR` takes one more request, and writes to `DIR/authority`.
+**Cost.** A change takes three more requests, and writes a file. After the loss of every replica, a deployment with further delegates needs an option for each.
 
-**Test.** `test_a_recovery_from_an_older_backup_undoes_no_change_of_a_task` in `tests/system/test_task_history.py`. `test_a_recovery_keeps_the_retirement_by_a_remote_delegate` shows the open case.
+**Test.** `test_a_recovery_from_an_older_backup_undoes_no_change_of_a_task`, `test_a_recovery_waits_for_each_delegate_and_keeps_its_changes` and `test_a_recovery_keeps_a_change_from_python_with_the_authority_s_key` in `tests/system/test_task_history.py`.
+`test_a_recovery_keeps_the_retirement_by_a_copy_of_the_authority_s_key` shows the open case.

@@ -1,6 +1,7 @@
 """A deployment with several tasks, which loses its ledger, its stores or every disk."""
 
 import json
+import shutil
 import sys
 import tomllib
 
@@ -19,9 +20,9 @@ class HistoryDeployment(Deployment):
         self.task_ids = {}
 
     def change_task(self, verb, task, *options, is_remote=False):
-        """A remote delegate has no access to the authority's directory."""
+        """A remote delegate has a copy of the authority's key, and no access to its directory."""
         if is_remote:
-            key = self.directory / "authority/delegate.key"
+            key = shutil.copy(self.directory / "authority/delegate.key", self.root)
             output = self.run_client("task", verb, task, *options, "--key", key, "--json")
         else:
             output = self.run("task", verb, self.directory, task, *options, "--json")
@@ -97,14 +98,20 @@ class HistoryDeployment(Deployment):
         self.wait_until_unready("onesum recover")
         self.run("recover", self.directory)
 
-    def recover_from_backups(self, *backups):
-        """Erases every disk, and follows the runbook."""
+    def restore_after_total_loss(self, *backups):
         self.stop_nodes()
         self.erase_data("enclave")
         self.start_nodes("enclave")
         self.lose_storage()
         for backup in backups:
             self.run_admin("restore", backup)
-        self.run("recover", self.directory)
-        self.run_admin("restore", backups[-1])
+
+    def recover_from_backups(self, *backups):
+        """Erases every disk, and follows the runbook."""
+        self.restore_after_total_loss(*backups)
+        self.finish_recovery(backups[-1])
+
+    def finish_recovery(self, backup, *options):
+        self.run("recover", self.directory, *options)
+        self.run_admin("restore", backup)
         self.start_service()

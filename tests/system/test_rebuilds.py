@@ -1,5 +1,6 @@
 """Every host is lost after interrupted and unusual changes, and the rebuild is interrupted too."""
 
+import re
 import shutil
 import subprocess
 import tomllib
@@ -11,7 +12,6 @@ from deployment import (
     BINARY,
     FIRST_RECOVERED_ROUND,
     STORE_NAMES,
-    PromiseViolation,
     edit_file,
     wait_until,
 )
@@ -152,31 +152,46 @@ def test_a_repeated_replacement_keeps_the_new_etcd_member(create_deployment):
     deployment.wait_for_stores(STORE_NAMES)
 
 
-@pytest.mark.known_issue(
-    "If `replace-host` is repeated while the new host is stopped, it evicts that host's etcd member, which then cannot start. The command may still succeed.",
-    "Start the host before you repeat the command, or empty its directory.",
-)
-def test_a_repeated_replacement_keeps_the_member_of_a_stopped_host(create_deployment, has_trigger):
-    subnet = f"127.14.{70 + has_trigger}"
-    deployment = start_hosts(create_deployment, subnet)
+def test_a_repeated_replacement_gives_a_stopped_host_a_working_member(create_deployment):
+    deployment = start_hosts(create_deployment, "127.14.71")
     deployment.stop_host(deployment.root / "h2")
     shutil.rmtree(deployment.root / "h2")
-    arguments = ["replace-host", "h2", "--address", f"{subnet}.20"]
+    arguments = ["replace-host", "h2", "--address", "127.14.71.20"]
 
     def has_member():
         # The list is local to a member, which this read brings up to date.
         deployment.run_etcdctl("get", "key")
-        members = deployment.run_etcdctl("member", "list")
-        return f", started, etcd-2, https://{subnet}.20" in members
+        return ", started, etcd-2, https://127.14.71.20" in deployment.run_etcdctl("member", "list")
 
     kill_waiting_command(deployment, *arguments)
     deployment.deliver_files()
     wait_until(has_member, "the new etcd-2 has joined")
-    if has_trigger:
-        deployment.stop_host(deployment.root / "h2")
-    kill_waiting_command(deployment, *arguments)
-    if not has_member():
-        raise PromiseViolation("the command evicted the new etcd member")
+    deployment.stop_host(deployment.root / "h2")
+    deployment.run_change(*arguments)
+    assert has_member()
+    deployment.wait_for_stores(STORE_NAMES)
+
+    # A restart keeps the data of the member that has joined.
+    deployment.stop_host(deployment.root / "h2")
+    deployment.start_host(deployment.root / "h2")
+    deployment.wait_for_stores(STORE_NAMES)
+    deployment.run_etcdctl("endpoint", "health", name="etcd-2")
+
+
+def test_a_rebuild_replaces_the_outdated_binaries_in_the_hosts_backups(create_deployment):
+    deployment = start_hosts(create_deployment, "127.14.72")
+    deployment.run_admin("backup", deployment.backup)
+    lose_hosts(deployment)
+    paths = list(deployment.directory.glob("hosts/*/enclave-*/onesum-enclave"))
+    assert len(paths) == 4
+    for path in paths:
+        path.write_bytes(
+            re.sub(rb"(onesum-enclave release )\d+\.\d", rb"\g<1>0.0", path.read_bytes())
+        )
+        edit_file(
+            path.parents[1] / "trust.toml", r'(?<=measurements = \[)\s*"\w+"', f'"{"0" * 64}"'
+        )
+    rebuild_hosts(deployment)
 
 
 @NAMESPACES

@@ -229,11 +229,70 @@ def test_a_device_that_holds_a_dropped_task_s_outcome_reports_it_as_lost(start_d
     assert "gap of a recovery" in deployment.run_client(*result, exit_code=3)
 
 
+def add_delegate(deployment, name):
+    """Returns the path and the public key of a delegate for the tasks whose names begin with `name`."""
+    path = deployment.root / f"{name}.key"
+    deployment.run(
+        "task", "add-delegate", deployment.directory, "--key", path, "--name-prefix", name
+    )
+    delegates = json.loads(deployment.run("task", "list-delegates", deployment.directory, "--json"))
+    return path, next(one["key"] for one in delegates if one["name_prefix"] == name)
+
+
+def test_a_recovery_waits_for_each_delegate_and_keeps_its_changes(start_deployment):
+    deployment = start_deployment()
+    for task in "retired", "raised":
+        deployment.create_task(task)
+    keys = {name: add_delegate(deployment, name) for name in ["retired", "raised", "idle"]}
+    deployment.run_admin("backup", deployment.backup)
+    deployment.run_client("task", "retire", "retired", "--key", keys["retired"][0])
+    client = onesum.Client(deployment.trust_path, deployment.urls, delegate_key=keys["raised"][0])
+    client.reshape_task("raised", min_member_count=1500)
+
+    deployment.restore_after_total_loss(deployment.backup)
+    options = [f"--delegate-history={key}={path}.history" for path, key in list(keys.values())[:2]]
+    output = deployment.run("recover", deployment.directory, options[0], exit_code=1)
+    assert [key in output for _, key in keys.values()] == [False, True, True]
+    wrong_option = f"--delegate-history={keys['idle'][1]}={deployment.backup}"
+    output = deployment.run("recover", deployment.directory, *options, wrong_option, exit_code=1)
+    assert "no history of the delegate" in output
+    deployment.finish_recovery(deployment.backup, *options, "--without-delegate", keys["idle"][1])
+    deployment.wait_until_ended("retired")
+    tasks = json.loads(deployment.run("task", "list", deployment.directory, "--json"))
+    [raised] = [task for task in tasks if task["name"] == "raised"]
+    assert (raised["min_member_count"], raised["first_round"]) == (1500, 9)
+    assert deployment.submit_update("raised")[2].round_number == FIRST_RECOVERED_ROUND
+
+
+def test_a_recovery_keeps_a_change_from_python_with_the_authority_s_key(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.create_client().retire_task("german")
+
+    deployment.recover_from_backups(deployment.backup)
+    assert deployment.fetch_json("catalogue/german")["state"] != "active"
+
+
+def test_a_change_succeeds_with_a_warning_if_its_history_cannot_be_written(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    path, _ = add_delegate(deployment, "german")
+    path.with_suffix(".key.history").touch()
+    output = deployment.run_client("task", "reshape", "german", "--dimension", 16, "--key", path)
+    assert "onesum backup" in output
+    client = onesum.Client(deployment.trust_path, deployment.urls, delegate_key=path)
+    with pytest.warns(RuntimeWarning, match="onesum backup"):
+        assert client.retire_task("german").state != "active"
+
+
 @pytest.mark.known_issue(
-    "If every host is lost, a recovery undoes each change of a task that was made without `DIR` since the last backup. A retired task then takes uploads again.",
-    "Run `onesum backup` after such a change.",
+    "If every host is lost, `recover` does not ask for the history of a copy of the authority's own `delegate.key`. It then undoes the changes of tasks that this copy made since the last backup.",
+    "Give each machine its own delegate, or pass the copy's history with `--delegate-history`.",
 )
-def test_a_recovery_keeps_the_retirement_by_a_remote_delegate(start_deployment, has_trigger):
+def test_a_recovery_keeps_the_retirement_by_a_copy_of_the_authority_s_key(
+    start_deployment, has_trigger
+):
     deployment = start_deployment()
     deployment.create_task("german")
     deployment.run_admin("backup", deployment.backup)

@@ -11,10 +11,11 @@ use onesum_client::{
     Wait, find_spec, is_update_attempted, prepare_upload_with_threads,
 };
 use onesum_protocol::api::ErrorCode;
+use onesum_protocol::catalogue::TaskEntry;
 use onesum_protocol::catalogue::TaskVersion;
 use onesum_protocol::{FIRST_TASK_NAME, ModelDigest, RoundNumber, RoundPlan, SigningKey};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyException, PyRuntimeWarning, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyString};
 use url::Url;
@@ -152,11 +153,10 @@ impl Client {
             dimension_or_schema.py(),
             parse_task_options(Some(dimension_or_schema), options)?,
         );
-        let (first, key) = self.prepare_task_change(py)?;
-        self.with_versions(
-            &block_on(py, first.create_task(name, &options, &key))?.versions,
-            false,
-        )
+        let entry = self.change_task(py, |first, key| {
+            block_on(py, first.create_task(name, &options, key))
+        })?;
+        self.with_versions(&entry.versions, false)
     }
 
     /// Gives a task another spec from eight rounds ahead, with the delegate key. Options that are not given keep their values.
@@ -169,20 +169,17 @@ impl Client {
         options: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<TaskInfo> {
         let options = parse_task_options(dimension_or_schema, options)?;
-        let (first, key) = self.prepare_task_change(py)?;
-        TaskInfo::from_entry(
-            &self.file_trust,
-            &block_on(py, first.reshape_task(name, &options, &key))?,
-        )
+        let entry = self.change_task(py, |first, key| {
+            block_on(py, first.reshape_task(name, &options, key))
+        })?;
+        TaskInfo::from_entry(&self.file_trust, &entry)
     }
 
     /// Makes a task's open round its last with uploads, with the delegate key. Its results remain.
     fn retire_task(&self, py: Python<'_>, name: &str) -> PyResult<TaskInfo> {
-        let (first, key) = self.prepare_task_change(py)?;
-        TaskInfo::from_entry(
-            &self.file_trust,
-            &block_on(py, first.retire_task(name, &key))?,
-        )
+        let entry =
+            self.change_task(py, |first, key| block_on(py, first.retire_task(name, key)))?;
+        TaskInfo::from_entry(&self.file_trust, &entry)
     }
 
     /// Returns the schema of a round, by default of the open one, or `None` if the service has none for it.
@@ -797,13 +794,30 @@ impl Client {
         })
     }
 
-    /// Returns the client of the first task, whose trainers a new task has by default, and the delegate key.
-    fn prepare_task_change(&self, py: Python<'_>) -> PyResult<(onesum_client::Client, SigningKey)> {
-        let key = DELEGATE_KEY.read_key(py, self.delegate_key_path.as_deref())?;
-        Ok((
-            block_on(py, self.get_inner(py)?.for_task(FIRST_TASK_NAME))?,
-            key,
-        ))
+    /// Runs `change` with the client of the first task, whose trainers a new task has by default, and with the
+    /// delegate key. It then records the change beside that key.
+    fn change_task(
+        &self,
+        py: Python<'_>,
+        change: impl FnOnce(&onesum_client::Client, &SigningKey) -> PyResult<TaskEntry>,
+    ) -> PyResult<TaskEntry> {
+        let key_path = self.delegate_key_path.as_deref();
+        let key = DELEGATE_KEY.read_key(py, key_path)?;
+        let first = block_on(py, self.get_inner(py)?.for_task(FIRST_TASK_NAME))?;
+        let entry = change(&first, &key)?;
+        let store = |path| block_on(py, first.store_delegate_history(path, &entry));
+        match key_path.map(store).transpose() {
+            // A key may be on a read-only mount.
+            Err(error) if error.is_instance_of::<PyException>(py) => {
+                let message = format!(
+                    "the task has changed, but there is no record of that beside the delegate key ({error}); have the operator run `onesum backup`"
+                );
+                let category = py.get_type::<PyRuntimeWarning>();
+                (py.import("warnings")?).call_method1("warn", (message, category))?;
+            }
+            result => drop(result?),
+        }
+        Ok(entry)
     }
 
     /// Like [`Self::get_inner`], with the witness of `device`.

@@ -10,6 +10,12 @@ pub struct ReplicaInspection {
 }
 
 impl ReplicaInspection {
+    /// Whether a replica outside `absent_indexes` has a state of the log.
+    pub fn has_state(&self, absent_indexes: &[u8]) -> bool {
+        (self.list_records())
+            .any(|(index, records)| !absent_indexes.contains(&index) && records.state.is_some())
+    }
+
     /// Lists the indexes of the replicas that gave no reply.
     pub fn list_unreachable_replicas(&self) -> impl Iterator<Item = u8> {
         ((0..).zip(&self.results))

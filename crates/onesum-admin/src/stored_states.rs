@@ -27,8 +27,7 @@ impl Admin {
         open_local: LocalOpener<'_>,
         later_map: Option<&ClusterMap>,
     ) -> Result<Vec<CertifiedState>> {
-        let has_state = (inspection.list_records())
-            .any(|(index, records)| !absent_indexes.contains(&index) && records.state.is_some());
+        let has_state = inspection.has_state(absent_indexes);
         let head = self.read_head().await?;
         let (map, anchor) = (
             later_map.unwrap_or(&head.map.value),

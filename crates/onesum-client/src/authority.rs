@@ -1,9 +1,10 @@
-//! The keys in a deployment's `authority` directory that programs outside its nodes use.
+//! The files of a deployment's authority and of its delegates that programs outside its nodes use.
 
-use std::io;
-use std::path::Path;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use onesum_protocol::{Credential, Device, DeviceIdKey, Document, PublicKey, SigningKey};
+use onesum_protocol::{Credential, Device, DeviceIdKey, Digest, Document, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
 use crate::files::{FileError, read_file, read_key_file};
@@ -20,6 +21,38 @@ pub const TRAINER_KEY_FILE: &str = "trainer.key";
 pub const DELEGATE_KEY_FILE: &str = "delegate.key";
 
 const MAX_KEY_FILE_BYTES: usize = 1 << 10;
+
+/// Returns the directory `KEY.history`, in which the delegate with the key file at `key_path` keeps its changes.
+pub fn build_key_history_path(key_path: &Path) -> PathBuf {
+    let mut path = key_path.as_os_str().to_owned();
+    path.push(".history");
+    path.into()
+}
+
+/// Returns the task history of one deployment, in the `directory` of [`build_key_history_path`].
+pub fn build_delegate_history_path(directory: &Path, deployment_id: Digest) -> PathBuf {
+    directory.join(deployment_id.to_string())
+}
+
+/// Returns the file of the schema with `digest`, in the task history at `directory`.
+pub fn build_history_schema_path(directory: &Path, digest: Digest) -> PathBuf {
+    directory.join(format!("schema-{digest}.json"))
+}
+
+/// Lists the files of the states in the task history at `directory`, which may be absent.
+pub fn list_history_paths(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let list_paths = || {
+        let entries = onesum_fs::ignore_not_found(fs::read_dir(directory))?;
+        (entries.into_iter().flatten())
+            .map(|entry| Ok(entry?.path()))
+            .collect::<io::Result<Vec<_>>>()
+    };
+    let mut paths = list_paths().map_err(|cause| FileError::new("list", directory, cause))?;
+    // A temporary file has the same extension. It is another command's, or that of a killed one.
+    let is_history = |name: &str| name.ends_with(".bin") && !name.starts_with('.');
+    paths.retain(|path| (path.file_name().and_then(OsStr::to_str)).is_some_and(is_history));
+    Ok(paths)
+}
 
 /// A public key that more than one device could sign for.
 #[derive(Debug, thiserror::Error)]

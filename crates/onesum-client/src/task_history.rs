@@ -1,8 +1,29 @@
-//! Fetches the copy of the tasks that the owners keep. Only the deployment's own programs decode it.
+//! Keeps a copy of the tasks after each change, so that a recovery from an older backup does not undo it.
+//!
+//! Each state has its own file, so commands that run at once need no lock, and none replaces a later state.
 
-use onesum_protocol::catalogue::TASK_HISTORY_PATH;
+use std::fs;
+use std::path::Path;
 
-use crate::{Client, ClientError, MAX_CATALOGUE_BYTES, RequestError, check_status};
+use borsh::BorshDeserialize;
+use onesum_fs::{create_durable_directory, ignore_not_found};
+use onesum_log::{CertifiedState, LogState, VerifiedState};
+use onesum_protocol::Trust;
+use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::catalogue::{TASK_HISTORY_PATH, TaskEntry, TaskPhase};
+
+use crate::authority::{
+    build_delegate_history_path, build_history_schema_path, build_key_history_path,
+    list_history_paths,
+};
+use crate::files::write_file_atomically;
+use crate::{Client, ClientError, FileError, MAX_CATALOGUE_BYTES, RequestError, check_status};
+
+/// The magic and the version, after which a task history begins with its state. Only a recovery decodes the rest.
+const HISTORY_HEADER_SIZE: usize = 5;
+
+/// Only that many of a task's latest specs can have a round without an outcome.
+const LIVE_SPEC_COUNT: usize = 2;
 
 impl Client {
     /// Returns the first result of `parse` for the body of a reply to `GET BASE/task-history`. This must be a
@@ -16,5 +37,115 @@ impl Client {
             .with_max_reply_bytes(2 * MAX_CATALOGUE_BYTES);
         let parse = |status, body: &[u8]| parse(check_status(status, body)?);
         aggregators.fetch(TASK_HISTORY_PATH, parse).await
+    }
+
+    /// Like [`Self::store_task_history`], in `KEY.history` beside the delegate's key file at `key_path`.
+    pub async fn store_delegate_history(
+        &self,
+        key_path: &Path,
+        entry: &TaskEntry,
+    ) -> Result<(), ClientError> {
+        // This fails for a pipe.
+        let key_path = (fs::canonicalize(key_path))
+            .map_err(|cause| FileError::new("write beside", key_path, cause))?;
+        let directory = build_delegate_history_path(
+            &build_key_history_path(&key_path),
+            self.trust.task.deployment_id(),
+        );
+        self.store_task_history(&directory, entry).await
+    }
+
+    /// Keeps a state of the replicas' log that includes the change `entry` in `directory`, with the tasks' records
+    /// and schemas. This must be a client of the first task.
+    pub async fn store_task_history(
+        &self,
+        directory: &Path,
+        entry: &TaskEntry,
+    ) -> Result<(), ClientError> {
+        let parse = |body: &[u8]| Ok((self.verify_history(entry, body)?, body.to_vec()));
+        let (state, body) = self.fetch_task_history(parse).await?;
+        (create_durable_directory(directory))
+            .map_err(|cause| FileError::new("create", directory, cause))?;
+        // The padding makes the order of the names that of the states.
+        let name = format!("{:010}-{:020}.bin", state.recovery_count, state.log_index);
+        let path = directory.join(name);
+        write_file_atomically(&path, &body)?;
+        for earlier in (list_history_paths(directory)?.iter()).filter(|one| **one < path) {
+            (ignore_not_found(fs::remove_file(earlier)))
+                .map_err(|cause| FileError::new("delete", earlier, cause))?;
+        }
+        let trust = self.fetch_epochs().await?;
+        self.store_schemas(directory, &trust, entry).await?;
+        for other in &self.fetch_catalogue().await?.tasks {
+            // Another task's schema may be lost, which must not fail this task's change.
+            let _optional = self.store_schemas(directory, &trust, other).await;
+        }
+        Ok(())
+    }
+
+    /// Keeps each schema that a round of the task of `entry` can still have.
+    async fn store_schemas(
+        &self,
+        directory: &Path,
+        trust: &Trust,
+        entry: &TaskEntry,
+    ) -> Result<(), ClientError> {
+        if entry.versions.is_empty() || entry.state == TaskPhase::Ended {
+            return Ok(());
+        }
+        let task = (trust
+            .for_versions(&entry.versions)
+            .map_err(ClientError::Epoch)?)
+        .task;
+        for version in entry.versions.iter().rev().take(LIVE_SPEC_COUNT) {
+            let Some(digest) = version.definition.spec.schema_digest else {
+                continue;
+            };
+            let path = build_history_schema_path(directory, digest);
+            let mut specs = task.list_specs().into_iter();
+            if !path.exists()
+                && let Some(spec) =
+                    specs.find(|spec| spec.parameters().schema_digest == Some(digest))
+                && let Some(schema) = self.fetch_schema(spec).await?
+            {
+                write_file_atomically(&path, schema.to_compact_json().as_bytes())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the state of the history in `body`, if it is authentic and includes `entry`.
+    fn verify_history(&self, entry: &TaskEntry, body: &[u8]) -> Result<LogState, RequestError> {
+        let verify_state = || -> Result<_, Box<dyn std::error::Error>> {
+            let mut payload = body.get(HISTORY_HEADER_SIZE..).unwrap_or_default();
+            let certified = CertifiedState::deserialize(&mut payload)?;
+            VerifiedState::verify(&self.get_latest_trust().to_anchor()?, &certified)?;
+            Ok(certified)
+        };
+        let detail = match verify_state() {
+            Ok(certified) if includes_entry(&certified, entry) => return Ok(certified.state),
+            Ok(_) => format!("the log's state lacks the change of task {}", entry.name),
+            Err(error) => format!("the log's state is invalid: {error}"),
+        };
+        let problem = Problem::new(ErrorCode::Unavailable, detail);
+        Err(RequestError::Problem(problem))
+    }
+}
+
+fn includes_entry(certified: &CertifiedState, entry: &TaskEntry) -> bool {
+    let version = entry
+        .latest_definition()
+        .map_or(1, |latest| latest.spec.version);
+    match certified.state.tasks.get(&entry.task_id) {
+        Some(task) => {
+            task.spec_version() >= version
+                && task.last_round.is_some() >= entry.last_round.is_some()
+        }
+        None => (certified
+            .links
+            .iter()
+            .flat_map(|signed| &signed.link.deleted_tasks))
+        .chain(&certified.state.deleted_tasks)
+        .any(|(task_id, _)| *task_id == entry.task_id),
     }
 }

@@ -110,6 +110,30 @@ impl Deployment {
         Ok(paths)
     }
 
+    /// Gives the binary beside `program` to each separate replica whose undelivered one cannot run or is retired, as
+    /// in a host's backup from before an upgrade.
+    pub(crate) fn replace_outdated_binaries(&self, program: &Path) -> Result<(), ClusterError> {
+        let read_accepted = |path: &Path| match read_compatible_binary(path) {
+            Ok(contents) if self.accepts_measurement(Digest::hash_bytes(&contents))? => {
+                Ok::<_, ClusterError>(Some(contents))
+            }
+            _ => Ok(None),
+        };
+        let name = layout::ENCLAVE_BINARY_FILE.as_ref();
+        for node in self.spec.topology.select_nodes(Role::Enclave) {
+            let path = node.resolve_directory(&self.directory).join(name);
+            if !node.host.is_separate_host() || !path.exists() || read_accepted(&path)?.is_some() {
+                continue;
+            }
+            let contents = read_accepted(&program.with_file_name(name))?.ok_or_else(|| {
+                let reason = "the roster or this release does not accept it, nor the binary beside `onesum`; run `onesum upgrade-enclave DIR --activate` with the replicas' binary";
+                ClusterError::from_contents(&path, reason)
+            })?;
+            self.write_binary(node, name, &contents, &self.trust)?;
+        }
+        Ok(())
+    }
+
     /// Whether both the trust file and the latest stored roster list `measurement`. An interrupted retirement
     /// has changed only the roster.
     pub(crate) fn accepts_measurement(&self, measurement: Digest) -> Result<bool, ClusterError> {

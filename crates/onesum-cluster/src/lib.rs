@@ -110,5 +110,5 @@ pub use storage_plan::{apply_pending_format, cancel_pending_format};
 pub use successor::SettingsSource;
 pub use supervisor::{ProcessEntry, supervise};
 pub use survival::{FailureDomains, StoreLocation};
-pub use task_history::store_task_history;
+pub use task_history::find_task_history_directory;
 pub use topology::{Backend, Role};

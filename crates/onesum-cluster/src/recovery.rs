@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_admin::{Admin, OwnerRecords, ReplicaInspection};
-use onesum_protocol::{OWNER_THRESHOLD, SigningKey, Task};
+use onesum_protocol::{OWNER_THRESHOLD, PublicKey, SigningKey, Task};
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::read_map;
 use onesum_state::{ClusterAccess, StateError};
@@ -29,7 +29,6 @@ use crate::ledger_connection::LedgerConnection;
 use crate::owners::{read_request, store_request};
 use crate::readiness::Prober;
 use crate::storage_plan::build_store_address;
-use crate::task_history::{read_task_histories, read_task_schemas};
 use crate::{ClusterError, Deployment, Role, layout};
 
 const HALT_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -48,6 +47,10 @@ pub struct RecoveryOptions {
     pub absent_indexes: Vec<u8>,
     /// The stores that are declared lost, and need not answer.
     pub lost_store_ids: Vec<StoreId>,
+    /// For a delegate's key, a copy of the directory in which it keeps its changes of tasks.
+    pub delegate_histories: Vec<(PublicKey, PathBuf)>,
+    /// The delegates that need no entry in `delegate_histories`.
+    pub absent_delegate_keys: Vec<PublicKey>,
     /// Whether to recover although an aggregator takes uploads, or only awaits `onesum restore`.
     pub is_forced: bool,
 }
@@ -88,6 +91,7 @@ impl Deployment {
         if !options.is_forced {
             self.require_halt(&base_path).await?;
         }
+        self.replace_outdated_binaries(program)?;
         self.format_local_storage().await?;
         let mut connection = self.connect_ledger(program).await?;
         self.require_cluster_map(&connection).await?;
@@ -160,11 +164,12 @@ impl Deployment {
             &open_local,
             later_map.as_ref(),
         );
-        let (mut states, histories) = (
-            search.await?,
-            read_task_histories(&self.authority_directory)?,
+        let (mut states, histories) = (search.await?, self.read_task_histories(options)?);
+        states.extend(
+            histories
+                .iter()
+                .map(|stored| stored.history.certified.clone()),
         );
-        states.extend(histories.iter().map(|history| history.certified.clone()));
         let mut records = OwnerRecords {
             states,
             request: path.exists().then(|| read_request(&path)).transpose()?,
@@ -181,12 +186,15 @@ impl Deployment {
             }
             records.request = Some(request);
         };
+        if !inspection.has_state(absent_indexes) {
+            self.require_delegate_histories(&request, options)?;
+        }
         // Stored first, so that no later recovery has this one's recovery_count.
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;
-        for history in &histories {
-            let schemas = read_task_schemas(&self.authority_directory, history)?;
-            admin.restore_task_records(history, &schemas).await?;
+        for mut stored in histories {
+            stored.select_records(&request, &self.trust);
+            (admin.restore_task_records(&stored.history, &stored.read_schemas()?)).await?;
         }
         let excluded_stores =
             (self.begin_recovery(admin, access, &request, later_map.as_ref())).await?;

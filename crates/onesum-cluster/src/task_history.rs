@@ -1,174 +1,178 @@
-//! What the authority remembers of the tasks, so that a recovery from an older backup undoes no change of one.
-//!
-//! Each state has its own file, so commands that run at once need no lock, and none replaces a later state.
+//! Reads the copies of the tasks that the owners and the delegates have kept, so that a recovery from an older
+//! backup undoes no change of a task.
 
-use std::ffi::OsStr;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use onesum_client::{Client, RequestError, verify_schema_reply};
+use onesum_client::authority::{
+    build_delegate_history_path, build_history_schema_path, build_key_history_path,
+    list_history_paths,
+};
+use onesum_client::verify_schema_reply;
 use onesum_fs::ignore_not_found;
-use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::catalogue::TaskEntry;
-use onesum_protocol::{Digest, Document, TrustAnchor};
-use onesum_quorum::{CertifiedState, VerifiedState};
-use onesum_state::catalogue::{TaskHistory, TaskRecord, list_deleted_tasks};
+use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, PublicKey, Trust};
+use onesum_quorum::{BaseExtension, CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
+use onesum_state::catalogue::{TaskHistory, TaskRecord};
 
-use crate::files::{self, Mode};
-use crate::{ClusterError, layout};
+use crate::{ClusterError, Deployment, RecoveryOptions, files, layout};
 
-/// Keeps a state of the replicas' log that includes `entry` in the authority's directory, if `directory` has one.
-/// `client` is of the first task.
-pub async fn store_task_history(
-    directory: &Path,
-    client: &Client,
-    entry: &TaskEntry,
-) -> Result<(), ClusterError> {
+/// One file that `Client::store_task_history` has written.
+pub(crate) struct StoredHistory {
+    pub history: TaskHistory,
+    directory: PathBuf,
+    /// The delegate that has supplied it, unless it comes from the authority's directory.
+    delegate_key: Option<PublicKey>,
+}
+
+/// Returns where the authority of the deployment at `directory` keeps the tasks, if `directory` has one.
+pub fn find_task_history_directory(directory: &Path) -> Option<PathBuf> {
     let authority_directory = directory.join(layout::AUTHORITY_DIRECTORY);
-    if !authority_directory.join(layout::DEPLOYMENT_FILE).exists() {
-        return Ok(());
-    }
-    let anchor = (client.get_latest_trust().to_anchor())
-        .map_err(|_| ClusterError::MigrationRequired(directory.to_owned()))?;
-    let fetch = client.fetch_task_history(|body| verify_history(&anchor, entry, body));
-    let history = (fetch.await).map_err(|error| ClusterError::ChainUnavailable(error.into()))?;
-    let state = &history.certified.state;
-    // The padding makes the order of the names that of the states.
-    let name = format!("{:010}-{:020}.bin", state.recovery_count, state.log_index);
-    let path = (authority_directory.join(layout::TASK_HISTORY_DIRECTORY)).join(name);
-    files::replace_files(
-        std::slice::from_ref(&path),
-        &history.to_bytes(),
-        Mode::Public,
-    )?;
-    for earlier in list_paths(&authority_directory)?
-        .iter()
-        .filter(|one| **one < path)
-    {
-        ignore_not_found(fs::remove_file(earlier))
-            .map_err(files::map_io_error("delete", earlier))?;
-    }
-    for record in &history.records {
-        match store_schemas(&authority_directory, client, record).await {
-            // Another task's schema may be lost, which must not fail this task's change.
-            Err(error) if record.compute_id() != entry.task_id => {
-                tracing::warn!(task = record.name(), %error, "cannot keep the task's schema");
-            }
-            result => result?,
-        }
-    }
-    Ok(())
+    (authority_directory.join(layout::DEPLOYMENT_FILE).exists())
+        .then(|| authority_directory.join(layout::TASK_HISTORY_DIRECTORY))
 }
 
-/// Keeps each schema that a round of the task of `record` can still have.
-async fn store_schemas(
-    authority_directory: &Path,
-    client: &Client,
-    record: &TaskRecord,
-) -> Result<(), ClusterError> {
-    for digest in record.list_live_schemas() {
-        let path = build_schema_path(authority_directory, digest);
-        if path.exists() {
-            continue;
+impl StoredHistory {
+    /// Reads the intact schemas beside the file.
+    pub fn read_schemas(&self) -> Result<Vec<(Digest, Vec<u8>)>, ClusterError> {
+        let mut schemas = Vec::new();
+        for digest in (self.history.records.iter()).flat_map(TaskRecord::list_live_schemas) {
+            let path = build_history_schema_path(&self.directory, digest);
+            let json =
+                ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))?;
+            let intact = json.filter(|json| verify_schema_reply(digest, 200, json).is_ok());
+            schemas.extend(intact.map(|json| (digest, json)));
         }
-        let task = record.derive_trust(&client.get_latest_trust())?.task;
-        let mut specs = task.list_specs().into_iter();
-        let Some(spec) = specs.find(|spec| spec.parameters().schema_digest == Some(digest)) else {
-            continue;
+        Ok(schemas)
+    }
+
+    /// Drops the records that the recovery `request` must not get. No signature covers a record, so a delegate
+    /// supplies only those of its own tasks.
+    pub fn select_records(&mut self, request: &LinkRequest, trust: &Trust) {
+        let Some(key) = self.delegate_key else {
+            return;
         };
-        let schema = (client.fetch_schema(spec).await)
-            .map_err(|error| ClusterError::ChainUnavailable(error.into()))?;
-        if let Some(schema) = schema {
-            files::replace_files(&[path], schema.to_compact_json().as_bytes(), Mode::Public)?;
+        let (base, state) = (find_base(request), &self.history.certified.state);
+        // An earlier recovery has included or undone each of these changes.
+        if base.is_some_and(|(base, _)| state.recovery_count < base.state.recovery_count) {
+            return self.history.records.clear();
+        }
+        let delegate = (state.list_delegates().iter()).find(|delegate| delegate.key == key);
+        let trust = derive_trust(trust, &self.history.certified);
+        self.history.records.retain(|record| {
+            // The task's id binds the name of its first version.
+            let name = match record.is_first_task() {
+                true => FIRST_TASK_NAME,
+                false => &record.versions[0].definition.spec.name,
+            };
+            delegate.is_some_and(|delegate| name.starts_with(&delegate.name_prefix))
+                && (trust.as_ref()).is_some_and(|trust| record.derive_trust(trust).is_ok())
+        });
+    }
+}
+
+impl Deployment {
+    /// Reads the histories in the authority's directory, and those that `options` name.
+    pub(crate) fn read_task_histories(
+        &self,
+        options: &RecoveryOptions,
+    ) -> Result<Vec<StoredHistory>, ClusterError> {
+        let deployment_id = self.trust.task.deployment_id();
+        let key_path = self.authority_directory.join(layout::DELEGATE_KEY_FILE);
+        let key_path = fs::canonicalize(&key_path).unwrap_or(key_path);
+        let mut histories = Vec::new();
+        for directory in [
+            self.authority_directory
+                .join(layout::TASK_HISTORY_DIRECTORY),
+            build_delegate_history_path(&build_key_history_path(&key_path), deployment_id),
+        ] {
+            histories.extend(read_histories(&directory, None)?);
+        }
+        for (key, path) in &options.delegate_histories {
+            let directory = build_delegate_history_path(path, deployment_id);
+            let supplied = read_histories(&directory, Some(*key))?;
+            let is_authentic = |stored: &StoredHistory| {
+                let certified = &stored.history.certified;
+                derive_trust(&self.trust, certified).is_some()
+                    && (certified.state.list_delegates().iter()).any(|one| one.key == *key)
+            };
+            if supplied.is_empty() || !supplied.iter().all(is_authentic) {
+                let reason = format!("it is no history of the delegate {key} in this deployment");
+                return Err(ClusterError::from_contents(path, reason));
+            }
+            histories.extend(supplied);
+        }
+        Ok(histories)
+    }
+
+    /// Fails unless `options` account for each delegate of the base of `request` whose key is not the authority's.
+    /// If no replica has kept its state, only such a delegate may know of its latest changes.
+    pub(crate) fn require_delegate_histories(
+        &self,
+        request: &LinkRequest,
+        options: &RecoveryOptions,
+    ) -> Result<(), ClusterError> {
+        let Some((base, extension)) = find_base(request) else {
+            return Ok(());
+        };
+        let key_path = self.authority_directory.join(layout::DELEGATE_KEY_FILE);
+        let own_key = (key_path.exists().then(|| files::read_key(&key_path))).transpose()?;
+        let known_keys = BTreeSet::from_iter(
+            (options.delegate_histories.iter().map(|(key, _)| *key))
+                .chain(options.absent_delegate_keys.iter().copied())
+                .chain(own_key.map(|key| key.public_key())),
+        );
+        // A later policy may have removed a delegate after its change.
+        let later_delegates = (extension.policy.iter()).flat_map(|signed| &signed.policy.delegates);
+        let missing = BTreeSet::from_iter(
+            (base.state.list_delegates().iter().chain(later_delegates))
+                .filter(|delegate| !known_keys.contains(&delegate.key))
+                .map(|delegate| {
+                    format!("{} (name prefix {:?})", delegate.key, delegate.name_prefix)
+                }),
+        );
+        match missing.is_empty() {
+            true => Ok(()),
+            false => Err(ClusterError::DelegatesUnasked(
+                Vec::from_iter(missing).join(", "),
+            )),
         }
     }
-    Ok(())
 }
 
-/// Reads the intact schemas that [`store_task_history`] has kept for `history`.
-pub(crate) fn read_task_schemas(
-    authority_directory: &Path,
-    history: &TaskHistory,
-) -> Result<Vec<(Digest, Vec<u8>)>, ClusterError> {
-    let mut schemas = Vec::new();
-    for digest in history
-        .records
-        .iter()
-        .flat_map(TaskRecord::list_live_schemas)
-    {
-        let path = build_schema_path(authority_directory, digest);
-        let json = ignore_not_found(fs::read(&path)).map_err(files::map_io_error("read", &path))?;
-        let intact = json.filter(|json| verify_schema_reply(digest, 200, json).is_ok());
-        schemas.extend(intact.map(|json| (digest, json)));
-    }
-    Ok(schemas)
-}
-
-fn build_schema_path(authority_directory: &Path, digest: Digest) -> PathBuf {
-    (authority_directory.join(layout::TASK_HISTORY_DIRECTORY)).join(format!("schema-{digest}.json"))
-}
-
-/// Reads what [`store_task_history`] has kept.
-pub(crate) fn read_task_histories(
-    authority_directory: &Path,
-) -> Result<Vec<TaskHistory>, ClusterError> {
+fn read_histories(
+    directory: &Path,
+    delegate_key: Option<PublicKey>,
+) -> Result<Vec<StoredHistory>, ClusterError> {
     let read_history = |path: &PathBuf| {
         let bytes = fs::read(path).map_err(files::map_io_error("read", path))?;
-        TaskHistory::from_bytes(&bytes).map_err(|error| ClusterError::from_contents(path, error))
+        Ok(StoredHistory {
+            history: (TaskHistory::from_bytes(&bytes))
+                .map_err(|error| ClusterError::from_contents(path, error))?,
+            directory: directory.to_owned(),
+            delegate_key,
+        })
     };
-    list_paths(authority_directory)?
-        .iter()
-        .map(read_history)
-        .collect()
+    (list_history_paths(directory)?.iter().map(read_history)).collect()
 }
 
-fn list_paths(authority_directory: &Path) -> Result<Vec<PathBuf>, ClusterError> {
-    let directory = authority_directory.join(layout::TASK_HISTORY_DIRECTORY);
-    let list = || {
-        let entries = ignore_not_found(fs::read_dir(&directory))?
-            .into_iter()
-            .flatten();
-        entries
-            .map(|entry| Ok(entry?.path()))
-            .collect::<std::io::Result<Vec<_>>>()
-    };
-    let mut paths = list().map_err(files::map_io_error("list", &directory))?;
-    // A temporary file has the same extension. It is another command's, or that of a killed one.
-    let is_history = |name: &str| name.ends_with(".bin") && !name.starts_with('.');
-    paths.retain(|path| {
-        path.file_name()
-            .and_then(OsStr::to_str)
-            .is_some_and(is_history)
-    });
-    Ok(paths)
+/// Returns `trust` with the chain of `certified`, if that is authentic.
+fn derive_trust(trust: &Trust, certified: &CertifiedState) -> Option<Trust> {
+    let state = VerifiedState::verify(&trust.to_anchor().ok()?, certified).ok()?;
+    state.to_trust(trust).ok()
 }
 
-fn verify_history(
-    anchor: &TrustAnchor,
-    entry: &TaskEntry,
-    body: &[u8],
-) -> Result<TaskHistory, RequestError> {
-    let history = TaskHistory::from_bytes(body)?;
-    let detail = match VerifiedState::verify(anchor, &history.certified) {
-        Ok(_) if includes_entry(&history.certified, entry) => return Ok(history),
-        Ok(_) => format!("the log's state lacks the change of task {}", entry.name),
-        Err(error) => format!("the log's state is invalid: {error}"),
-    };
-    Err(RequestError::Problem(Problem::new(
-        ErrorCode::Unavailable,
-        detail,
-    )))
-}
-
-fn includes_entry(certified: &CertifiedState, entry: &TaskEntry) -> bool {
-    let version = entry
-        .latest_definition()
-        .map_or(1, |latest| latest.spec.version);
-    match certified.state.tasks.get(&entry.task_id) {
-        Some(task) => {
-            task.spec_version() >= version
-                && task.last_round.is_some() >= entry.last_round.is_some()
-        }
-        None => list_deleted_tasks(certified).any(|(task_id, _)| task_id == entry.task_id),
+fn find_base(request: &LinkRequest) -> Option<(&CertifiedState, &BaseExtension)> {
+    match request {
+        LinkRequest::Recovery {
+            base:
+                RecoveryBase::State {
+                    certified,
+                    extension,
+                    ..
+                },
+            ..
+        } => Some((certified, extension)),
+        _ => None,
     }
 }

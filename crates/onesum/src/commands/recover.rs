@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use onesum_cluster::layout::RECOVERY_FILE;
 use onesum_cluster::{Deployment, RecoveryOptions, permit_link};
-use onesum_protocol::{LinkKind, LinkProposal, Roster, get_round_range};
+use onesum_protocol::{LinkKind, LinkProposal, PublicKey, Roster, get_round_range};
 
 use super::backup::print_restore_report;
 use crate::output::print_line;
@@ -25,6 +25,12 @@ pub struct Arguments {
     /// Declare this store lost; otherwise each must answer if no replica has kept its state
     #[arg(long, value_name = "NAME")]
     without_store: Vec<onesum_storage::StoreId>,
+    /// A delegate's public key, and a copy of the directory FILE.history beside its key file; repeat it for each delegate
+    #[arg(long, value_name = "KEY=DIRECTORY", value_parser = parse_delegate_history)]
+    delegate_history: Vec<(PublicKey, PathBuf)>,
+    /// Recover without this delegate's history; otherwise each but the authority's own needs one if no replica has kept its state
+    #[arg(long, value_name = "KEY")]
+    without_delegate: Vec<PublicKey>,
     /// Recover although the deployment takes uploads, as it may after a snapshot was reverted
     #[arg(long)]
     force: bool,
@@ -51,12 +57,19 @@ pub struct PermitArguments {
     config: PathBuf,
 }
 
+fn parse_delegate_history(text: &str) -> anyhow::Result<(PublicKey, PathBuf)> {
+    let (key, directory) = text.split_once('=').context("expected KEY=DIRECTORY")?;
+    Ok((key.parse()?, directory.into()))
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let options = RecoveryOptions {
         owner_key_files: arguments.owners.key_files,
         absent_indexes: arguments.without_replica,
         lost_store_ids: arguments.without_store,
+        delegate_histories: arguments.delegate_history,
+        absent_delegate_keys: arguments.without_delegate,
         is_forced: arguments.force,
     };
     let deployment = Deployment::open(&arguments.directory)?;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use onesum_client::{Client, TaskOptions, read_key_file, read_trust_file};
-use onesum_cluster::{layout, list_aggregator_urls, store_task_history};
+use onesum_cluster::{find_task_history_directory, layout, list_aggregator_urls};
 use onesum_protocol::catalogue::TaskEntry;
 use onesum_protocol::{PublicKey, SigningKey};
 use serde_json::{Value, json};
@@ -254,24 +254,29 @@ impl ChangeArguments {
         format_report: impl FnOnce(&TaskEntry, &Value) -> String,
     ) -> anyhow::Result<()> {
         let client = self.service.build_client(self.directory.as_deref())?;
-        let key = match (&self.key, &self.directory) {
-            (Some(path), _) => read_key_file(path)?,
+        let (key, key_path) = match (&self.key, &self.directory) {
+            (Some(path), _) => (read_key_file(path)?, path.clone()),
             (None, Some(directory)) => {
                 let path = directory
                     .join(layout::AUTHORITY_DIRECTORY)
                     .join(layout::DELEGATE_KEY_FILE);
-                read_key_file(path).context(
+                let key = read_key_file(&path).context(
                     "pass a delegate's key with --key; `onesum task add-delegate` creates one",
-                )?
+                )?;
+                (key, path)
             }
             (None, None) => bail!("pass DIR or --key"),
         };
         let (entry, trust, history_result) = runtime::block_on_current_thread(async {
             let trust = client.fetch_epochs().await?;
             let entry = change(&client, &self.name, &key).await?;
-            let history_result = match &self.directory {
-                Some(directory) => store_task_history(directory, &client, &entry).await,
-                None => Ok(()),
+            let history_result = match self.directory.as_deref().and_then(find_task_history_directory) {
+                Some(directory) => client.store_task_history(&directory, &entry).await,
+                // A key may be on a read-only mount.
+                None => (client.store_delegate_history(&key_path, &entry).await).or_else(|error| {
+                    tracing::warn!("the task has changed, but there is no record of that beside the key ({error}); have the operator run `onesum backup`");
+                    Ok(())
+                }),
             };
             Ok((entry, trust, history_result))
         })?;
