@@ -14,7 +14,7 @@ The figures are derived for that round, whose changed rows had a mean of 1e-3. O
 | More `value_bits` by default | The error must fall to 1e-9, a hundredth of `epsilon`. That takes 12 more bits, and so 3 MB more than the upload's limit of 6.5 MB. It helps no existing task. |
 | An `epsilon` from the schema's step | For a drift below 1%, it must be 2.4e-4. The changed rows then lose a fifth of their step. |
 | Zero for every float within five deviations | It stops a dense change that is near the error, which Adam otherwise follows over many rounds. Small updates also have a smaller error than the formula's, so their whole mean would vanish. |
-| A test for each row | It misses a transposed embedding and a flat vector. |
+| A test for each row | It misses a transposed embedding and a flat vector. It was [added later](#rows), beside the chosen rule. |
 | **That threshold, only where the small floats are nothing but error** | Chosen. In the real round, the untouched rows move by 0.00% of the learning rate, and the step's error is 1% of its norm instead of 9.1 times it. |
 
 ## The rule
@@ -37,12 +37,19 @@ After `k` rounds its error has `sqrt(k)` deviations, while a steady change has g
 | Apply only each float beyond five deviations of the residual | Untouched floats stay, but a change of 0.1 deviations waits about 2,500 rounds. |
 | **That, and the whole residual once under 30% of its floats are within one deviation** | Chosen. The error alone leaves 68% there, so more than half of the floats must have changed. A change of 0.1 deviations is applied after about 230 rounds, and one of 0.3 after about 25. |
 
-The figures are derived, and only the chosen option was run. A checkpoint grows by 8 bytes for each float of a sparse tensor, from 24.
+The figures are derived, and only the chosen option was run. A checkpoint grows by 8 bytes for each float of a tensor that loses any, from 24.
+
+## Rows
+
+The rule for a whole tensor failed for [words from a Zipf distribution](bugs/adam-moves-untyped-words.md): the rare words' rows are near the error, so the embedding was never sparse.
+So a tensor that is not sparse still loses each row whose sum of squares the error alone explains. For 100 floats, that is a mean square below 1.96.
+A row with a true change below one deviation is among those, so the residual has a variance and a test for each row. Requiring that the removed rows be error alone together would fail for the same tail.
+The loss below was measured before the residual and this test.
 
 ## Limits
 
-- A tensor that has both untouched floats and many changes near the error keeps its error. Only more `value_bits` separate those.
-- A change below the threshold is late: by about `(5 / z) ^ 2` rounds for `z` deviations in a sparse tensor, and by `(1.5 / z) ^ 2` if every float has such a change. A change that is not repeated stays in the residual, unless it is beyond the threshold.
+- A row that has both untouched floats and many changes near the error keeps its error. A vector counts as one row. One mean cannot separate those floats, and removing them all would hold back every dense vector near the error.
+- A change below the threshold is late: by about `(5 / z) ^ 2` rounds for `z` deviations in a sparse tensor, and by `(1.5 / z) ^ 2` if every float of its row has such a change. A change that is not repeated stays in the residual, unless it is beyond the threshold.
 
 ## The loss
 

@@ -9,7 +9,7 @@ use crate::reshape::{ReshapeDigests, ReshapeState};
 use crate::rounding_error::Residuals;
 
 /// A new layout of the state needs a new context.
-const CONTEXT: &str = "onesum v4 training checkpoint";
+const CONTEXT: &str = "onesum v5 training checkpoint";
 const VERSION_2_CONTEXT: &str = "onesum v2 training checkpoint";
 
 /// The digests of the initial schema and of the initial model, which a checkpoint's digest covers.

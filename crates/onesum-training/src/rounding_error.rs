@@ -18,6 +18,9 @@ const THRESHOLD_DEVIATION_COUNT: f64 = 5.0;
 /// the error alone, and 8.3 for a dense change.
 const MAX_MEAN_SQUARE: f64 = 1.5;
 
+/// A shorter row has too few floats to tell a change near the error from none.
+const MIN_ROW_LENGTH: usize = 32;
+
 /// The share of a residual's floats that the error alone leaves within one deviation.
 const UNCHANGED_CENTRAL_SHARE: f64 = 0.68;
 
@@ -32,8 +35,8 @@ pub(crate) type Residuals = BTreeMap<String, Residual>;
 pub(crate) struct Residual {
     shape: Vec<usize>,
     values: Vec<f64>,
-    /// The variance of the rounding error in `values`. A float that has since been applied has less.
-    variance: f64,
+    /// The variance of the rounding error in each row of `values`. A float that has since been applied has less.
+    row_variances: Vec<f64>,
 }
 
 /// Whether the sum of squares of a tensor's `small_count` floats within the threshold, in variances, is explained by
@@ -44,7 +47,16 @@ fn is_sparse(small_squares: f64, small_count: f64, large_count: f64) -> bool {
     small_squares <= (MAX_MEAN_SQUARE * small_count).min(max_error_squares + max_change_squares)
 }
 
-/// Whether so few of a residual's `count` floats are within one deviation that most must have changed. Unlike a sum
+/// Whether the error alone explains the sum of squares of `row`. It exceeds this bound in under four of a million
+/// rows (Laurent and Massart, 2000).
+fn is_within_error(row: &[f64], deviation: f64) -> bool {
+    let squares = (row.iter().map(|value| value / deviation)).fold(0.0, |sum, z| sum + z * z);
+    let count = row.len() as f64;
+    let max_excess = THRESHOLD_DEVIATION_COUNT * ((2.0 * count).sqrt() + THRESHOLD_DEVIATION_COUNT);
+    squares <= count + max_excess
+}
+
+/// Whether so few of the `count` floats in a residual's row are within one deviation that most must have changed. Unlike a sum
 /// of squares, this count does not grow with the steady change of a few floats.
 fn is_dense(central_count: f64, count: f64) -> bool {
     // The count of the error alone has a standard deviation below half of the root.
@@ -61,73 +73,102 @@ pub(crate) struct RoundedChange<'a> {
     pub(crate) deviation: f64,
 }
 
-/// Moves the floats within the threshold to `residuals`, in each tensor where they are no larger than the error alone.
-/// `changes` are in ascending order of name.
+/// Moves the floats within the threshold to `residuals`, in each tensor or row where they are no larger than the error
+/// alone. `changes` are in ascending order of name.
 pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>, residuals: &mut Residuals) {
     let mut previous_residuals = mem::take(residuals);
-    let (mut removed_squares, mut kept_squares, mut sparse_changes) = (0.0, 0.0, Vec::new());
+    let (mut removed_squares, mut kept_squares, mut selections) = (0.0, 0.0, Vec::new());
     for change in changes {
-        let (mut small_count, mut small_squares) = (0.0, 0.0);
-        for value in change.values.iter().map(|value| value / change.deviation) {
-            if value.abs() <= THRESHOLD_DEVIATION_COUNT {
-                small_count += 1.0;
-                small_squares += value * value;
-            } else {
-                kept_squares += value * value;
+        let is_selected = change.select_rows();
+        let rows = change.values.chunks(change.get_row_length());
+        for (row, &is_selected) in rows.zip(&is_selected) {
+            for value in row.iter().map(|value| value / change.deviation) {
+                match is_selected && value.abs() <= THRESHOLD_DEVIATION_COUNT {
+                    true => removed_squares += value * value,
+                    false => kept_squares += value * value,
+                }
             }
         }
-        let large_count = change.values.len() as f64 - small_count;
-        if is_sparse(small_squares, small_count, large_count) {
-            removed_squares += small_squares;
-            sparse_changes.push(change);
-        } else {
-            kept_squares += small_squares;
+        if is_selected.contains(&true) {
+            selections.push((change, is_selected));
         }
     }
     // Small updates have a smaller error than `deviation`, so their whole mean may be within the threshold.
     if removed_squares > kept_squares {
         return;
     }
-    for change in sparse_changes {
+    for (change, is_selected) in selections {
         let mut residual = (previous_residuals.remove(change.name))
             .filter(|residual| residual.shape == change.shape)
-            .unwrap_or_else(|| Residual::new(&change));
-        residual.take_small_floats(change.values, change.deviation);
-        residual.return_changed_floats(change.values);
+            .unwrap_or_else(|| Residual {
+                shape: change.shape.to_vec(),
+                values: vec![0.0; change.values.len()],
+                row_variances: vec![0.0; is_selected.len()],
+            });
+        let row_length = change.get_row_length();
+        let residual_rows =
+            (residual.values.chunks_mut(row_length)).zip(&mut residual.row_variances);
+        let rows = (change.values.chunks_mut(row_length)).zip(residual_rows);
+        for ((row, (residual_row, variance)), is_selected) in rows.zip(is_selected) {
+            if is_selected {
+                take_small_floats(row, change.deviation, residual_row, variance);
+                return_changed_floats(row, residual_row, variance);
+            }
+        }
         residuals.insert(change.name.into(), residual);
     }
 }
 
-impl Residual {
-    fn new(change: &RoundedChange<'_>) -> Self {
-        Self {
-            shape: change.shape.to_vec(),
-            values: vec![0.0; change.values.len()],
-            variance: 0.0,
-        }
+impl RoundedChange<'_> {
+    /// Returns the floats for each index of the first axis, if they are enough for a row.
+    fn find_row_length(&self) -> Option<usize> {
+        let row_length = self.shape.get(1..)?.iter().product();
+        (row_length >= MIN_ROW_LENGTH).then_some(row_length)
     }
 
-    fn take_small_floats(&mut self, change: &mut [f64], deviation: f64) {
-        self.variance += deviation * deviation;
-        for (residual, value) in self.values.iter_mut().zip(change) {
-            if (*value / deviation).abs() <= THRESHOLD_DEVIATION_COUNT {
-                *residual += mem::take(value);
-            }
-        }
+    /// A tensor without rows counts as one.
+    fn get_row_length(&self) -> usize {
+        self.find_row_length().unwrap_or(self.values.len().max(1))
     }
 
-    /// Moves each float beyond the threshold to `change`, or every float if the residual is dense.
-    fn return_changed_floats(&mut self, change: &mut [f64]) {
-        let deviation = self.variance.sqrt();
-        let central_values = (self.values.iter()).filter(|&value| (value / deviation).abs() <= 1.0);
-        let returns_all = is_dense(central_values.count() as f64, self.values.len() as f64);
-        for (residual, value) in self.values.iter_mut().zip(change) {
-            if returns_all || (*residual / deviation).abs() > THRESHOLD_DEVIATION_COUNT {
-                *value += mem::take(residual);
+    /// Returns whether each row loses its floats within the threshold.
+    fn select_rows(&self) -> Vec<bool> {
+        let (mut small_count, mut small_squares) = (0.0, 0.0);
+        for value in self.values.iter().map(|value| value / self.deviation) {
+            if value.abs() <= THRESHOLD_DEVIATION_COUNT {
+                small_count += 1.0;
+                small_squares += value * value;
             }
         }
-        if returns_all {
-            self.variance = 0.0;
+        let large_count = self.values.len() as f64 - small_count;
+        let is_sparse = is_sparse(small_squares, small_count, large_count);
+        let has_rows = self.find_row_length().is_some();
+        (self.values.chunks(self.get_row_length()))
+            .map(|row| is_sparse || (has_rows && is_within_error(row, self.deviation)))
+            .collect()
+    }
+}
+
+fn take_small_floats(row: &mut [f64], deviation: f64, residual: &mut [f64], variance: &mut f64) {
+    *variance += deviation * deviation;
+    for (residual, value) in residual.iter_mut().zip(row) {
+        if (*value / deviation).abs() <= THRESHOLD_DEVIATION_COUNT {
+            *residual += mem::take(value);
         }
+    }
+}
+
+/// Moves each float of `residual` beyond the threshold to `row`, or every float if the residual is dense.
+fn return_changed_floats(row: &mut [f64], residual: &mut [f64], variance: &mut f64) {
+    let deviation = variance.sqrt();
+    let central_values = (residual.iter()).filter(|&value| (value / deviation).abs() <= 1.0);
+    let returns_all = is_dense(central_values.count() as f64, residual.len() as f64);
+    for (residual, value) in residual.iter_mut().zip(row) {
+        if returns_all || (*residual / deviation).abs() > THRESHOLD_DEVIATION_COUNT {
+            *value += mem::take(residual);
+        }
+    }
+    if returns_all {
+        *variance = 0.0;
     }
 }

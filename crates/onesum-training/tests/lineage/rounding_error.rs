@@ -16,31 +16,32 @@ fn compute_steps(change: &[f64]) -> Vec<f64> {
 
 /// Like [`compute_steps`], with `bias_change` as the change of a second tensor.
 fn compute_steps_with_bias(change: &[f64], bias_change: f64) -> Vec<f64> {
-    train_rounds(change, bias_change, 1, |_| ())
+    train_rounds(&[LENGTH], change, bias_change, 1, |_| ())
 }
 
 /// Returns the sum of each weight's steps in `round_count` rounds. Halfway, the trainer restarts, and
 /// `prepare_restart` gets its directory.
 fn train_rounds(
+    shape: &[usize],
     change: &[f64],
     bias_change: f64,
     round_count: u8,
     prepare_restart: impl Fn(&Path),
 ) -> Vec<f64> {
     let text = json!({"version": 3, "value_bits": 9, "max_weight": 1, "clip": 1, "clip_norm": 1, "noise_multiplier": 0,
-        "tensors": [{"name": "weights", "dtype": "float64", "shape": [LENGTH]},
+        "tensors": [{"name": "weights", "dtype": "float64", "shape": shape},
             {"name": "bias", "dtype": "float64", "shape": [1]}]});
     let schema = Schema::from_json(&text.to_string()).unwrap();
     let model = ModelFile::from_tensors(
         &[
-            Tensor::new("weights", [LENGTH], vec![0_f32; LENGTH]),
+            Tensor::new("weights", shape, vec![0_f32; LENGTH]),
             Tensor::new("bias", [1], vec![0_f32]),
         ],
         "",
     )
     .unwrap();
     let change = [
-        Tensor::new("weights", [LENGTH], change),
+        Tensor::new("weights", shape, change),
         Tensor::new("bias", [1], vec![bias_change]),
     ];
     let directory = TempDir::new().unwrap();
@@ -124,7 +125,7 @@ fn build_change(magnitude: f64, stride: usize) -> Vec<f64> {
 fn a_dense_change_far_below_the_error_moves_its_tensor_beside_a_large_change() {
     const ROUND_COUNT: u8 = 255;
     let change = build_change(1.3e-5, 1);
-    let steps = train_rounds(&change, 0.9, ROUND_COUNT, |_| ());
+    let steps = train_rounds(&[LENGTH], &change, 0.9, ROUND_COUNT, |_| ());
     let directed_steps = (steps.iter().zip(&change)).map(|(step, change)| step * change.signum());
     let mean_step = directed_steps.sum::<f64>() / LENGTH as f64 / f64::from(ROUND_COUNT);
     assert!(mean_step > 0.02, "the mean step is {mean_step}");
@@ -134,7 +135,7 @@ fn a_dense_change_far_below_the_error_moves_its_tensor_beside_a_large_change() {
 #[test]
 fn a_steady_sparse_change_within_the_threshold_moves_only_its_weights() {
     let change = build_change(2e-4, 100);
-    let steps = train_rounds(&change, 0.9, 40, |_| ());
+    let steps = train_rounds(&[LENGTH], &change, 0.9, 40, |_| ());
     for (index, (&step, &change)) in steps.iter().zip(&change).enumerate() {
         let is_expected = match change == 0.0 {
             true => step == 0.0,
@@ -143,5 +144,42 @@ fn a_steady_sparse_change_within_the_threshold_moves_only_its_weights() {
         assert!(is_expected, "weight {index} has moved by {step}");
     }
     let remove_checkpoint = |path: &Path| fs::remove_file(path.join("checkpoint.bin")).unwrap();
-    assert_eq!(train_rounds(&change, 0.9, 40, remove_checkpoint), steps);
+    assert_eq!(
+        train_rounds(&[LENGTH], &change, 0.9, 40, remove_checkpoint),
+        steps
+    );
+}
+
+/// Of each four rows of 100 floats, one has no change, and the others have 2.3, 20 and 0.6 deviations of the error.
+fn build_row_change() -> Vec<f64> {
+    Vec::from_iter((0..LENGTH).map(|index| [0.0, 3e-4, 2.6e-3, 7.7e-5][index / 100 % 4]))
+}
+
+#[test]
+fn a_row_that_no_member_has_changed_stays_beside_rows_near_the_error() {
+    let change = build_row_change();
+    // The smallest change needs several rounds to outgrow the error.
+    for (round_count, min_change) in [(1, 3e-4), (20, 7.7e-5)] {
+        let steps = train_rounds(&[LENGTH / 100, 100], &change, 0.0, round_count, |_| ());
+        for (index, (steps, change)) in steps.chunks(100).zip(change.chunks(100)).enumerate() {
+            let mean_step = steps.iter().sum::<f64>() / 100.0;
+            if change[0] == 0.0 {
+                assert_eq!(steps, [0.0; 100], "row {index}");
+            } else if change[0] >= min_change {
+                assert!(mean_step > 0.8, "row {index} has moved by {mean_step}");
+            }
+        }
+    }
+}
+
+/// Known issue: With `FedAdam`, weights that no device changed move by the rounding error if many other weights of their row change by about that error. A vector counts as one row, and so does a tensor whose rows have under 32 floats.
+/// Remedy: Raise `value_bits`, use `FedAvg`, or give each word a row of its own.
+#[test]
+#[should_panic(expected = "known issue: an unchanged weight has moved")]
+fn a_weight_that_no_member_has_changed_stays_in_a_vector_with_changes_near_the_error() {
+    let step = compute_steps(&build_row_change())[0];
+    assert!(
+        step == 0.0,
+        "known issue: an unchanged weight has moved, by {step}"
+    );
 }
