@@ -3,6 +3,7 @@
 import json
 import logging
 import os
+import resource
 import runpy
 import shutil
 import subprocess
@@ -265,6 +266,24 @@ def test_unusable_arguments_and_directories_are_refused(tmp_path: Path) -> None:
         second.run(1)
     with pytest.raises(onesum.LineageError, match="another task, schema or simulation"):
         onesum.Trainer(onesum.Simulation(other_schema, 1), other_schema, state_directory=tmp_path)
+
+
+def test_a_step_whose_write_failed_gives_no_model_to_publish(tmp_path: Path) -> None:
+    """The settings make the manifest the only file of the step that exceeds the size limit."""
+    model, max_file_size = onesum.ModelFile(MODEL), 1 << 20
+    lineage = onesum._native.Lineage(tmp_path, SCHEMA, None, model, None, "x" * max_file_size)
+    schema = onesum.Schema(MODEL, clip=3, max_weight=3, noise_multiplier=0)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_size, limits[1]))
+    try:
+        with pytest.raises(onesum.FileError, match=r"lineage\.json"):
+            lineage.record_reshape(schema, model)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert lineage.find_published_model(schema.digest) is None
+    with pytest.raises(onesum.LineageError, match="a failed write"):
+        lineage.record_reshape(schema, model)
+    onesum._native.Lineage(tmp_path, SCHEMA, None, None, None, None).record_reshape(schema, model)
 
 
 ADAPTIVE_SCHEMA = onesum.Schema(

@@ -25,6 +25,7 @@ pub(crate) struct ReshapeDigests {
 }
 
 /// A schema whose rounds get models, but have had no sum yet.
+#[derive(Clone)]
 pub(crate) struct PendingReshape {
     /// The latest model, reshaped.
     pub(crate) files: ModelFiles,

@@ -27,6 +27,8 @@ use crate::{LineageError, Optimizer, Publication};
 pub struct Training {
     replay: Replay,
     manifest: Manifest,
+    /// Whether the write of a step has failed. Only [`Self::open`] can then tell what the archive holds.
+    has_unrecorded_step: bool,
 }
 
 impl Training {
@@ -78,7 +80,11 @@ impl Training {
         for step in &manifest.steps[replay.state.step_count..] {
             replay.repeat_step(step)?;
         }
-        Ok(Self { replay, manifest })
+        Ok(Self {
+            replay,
+            manifest,
+            has_unrecorded_step: false,
+        })
     }
 
     /// The latest model, with its settings. It has the schema of the latest sum.
@@ -265,7 +271,7 @@ impl Training {
         trust: Option<&Trust>,
     ) -> Result<Option<WeightedMean>, LineageError> {
         let _lock = lock_file(&self.replay.archive.0)?;
-        if self.replay.archive.read_manifest()? != self.manifest {
+        if self.has_unrecorded_step || self.replay.archive.read_manifest()? != self.manifest {
             return Err(LineageError::Changed(self.replay.archive.0.clone()));
         }
         if let Some(trust) = trust {
@@ -276,6 +282,10 @@ impl Training {
             self.replay.archive.write_bytes(name, contents)?;
         }
         let parent_digest = self.model().digest();
+        let recorded_files = (
+            self.replay.current.clone(),
+            self.replay.pending_reshapes.clone(),
+        );
         let mean = self.replay.apply_event(&event)?;
         let model_digest = self.model().digest();
         self.manifest.steps.push(Step {
@@ -283,7 +293,12 @@ impl Training {
             parent_digest,
             model_digest,
         });
-        self.replay.archive.write_manifest(&self.manifest)?;
+        if let Err(error) = self.replay.archive.write_manifest(&self.manifest) {
+            // A restart would not know the step's models, and would skip each round that was trained on one.
+            (self.replay.current, self.replay.pending_reshapes) = recorded_files;
+            self.has_unrecorded_step = true;
+            return Err(error.into());
+        }
         (self.replay.archive).write_bytes(CHECKPOINT_FILE, &self.replay.encode_checkpoint())?;
         Ok(mean)
     }
