@@ -271,7 +271,9 @@ fn convert_failures<'a>(
             | RequestError::DigestMismatch
             | RequestError::Epoch(_)
             | RequestError::UnprovenGap(_)
-            | RequestError::Verification(_) => return VerificationError::new_err(message),
+            | RequestError::Verification(_)
+                // Such a reply disqualifies only its own URL.
+                if !is_outage => return VerificationError::new_err(message),
             _ => {}
         }
     }

@@ -125,6 +125,34 @@ def test_a_follower_raises_if_a_finished_round_s_sum_stays_pending(
         server.shutdown()
 
 
+@pytest.mark.parametrize(
+    ("other_status", "expected_error"),
+    [(503, onesum.UnavailableError), (200, onesum.VerificationError)],
+)
+def test_a_url_that_serves_other_files_leaves_an_outage_an_outage(
+    client: onesum.Client, other_status: int, expected_error: type[Exception]
+) -> None:
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200 if self.server is servers[0] else other_status)
+            self.send_header("Content-Length", "4")
+            self.end_headers()
+            self.wfile.write(b"page")
+
+    servers = [HTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
+    urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+    for server in servers:
+        Thread(target=server.serve_forever, daemon=True).start()
+    try:
+        stale_client = onesum.Client(client.trust, urls, retry_timeout=0, outage_timeout=0)
+        with pytest.raises(expected_error, match="expected digest"):
+            stale_client.fetch_model(1, "11" * 32)
+    finally:
+        for server in servers:
+            server.shutdown()
+            server.server_close()
+
+
 def test_a_follower_that_does_not_wait_resumes_later(cluster: onesum.LocalCluster) -> None:
     client = onesum.Client(cluster.trust_path, cluster.client.urls[0])
     last = client.fetch_result(cluster.close_round())
