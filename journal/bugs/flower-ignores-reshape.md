@@ -1,8 +1,8 @@
 # A Flower run trained nothing after a reshape
 
-**Found by.** A model's reading of the code, and then a test on real processes.
+**Found by.** A model's reading of the code, and a model-run test of the clients, on real processes.
 
-**How it showed.** After a reshape to a schema with more noise, the server still sent its first schema to the nodes, and no node could join the round.
+**How it showed.** After a reshape to a schema with more noise, the server still sent its first schema to the nodes, and no node could join the round. A run with a larger model, started before the first round of its reshape, returned its initial model without an error.
 
 **Cause.** The server compared its schema with the task's only when it started, and any of the task's specs passed.
 

@@ -296,6 +296,22 @@ def test_a_list_keeps_its_frozen_tensors_under_a_plain_strategy(monkeypatch, dev
         assert run_workflow(legacy_strategy.FedAvg(inplace=False), model) == expected
 
 
+@pytest.mark.parametrize("name", ["FedAdam", "FedAvgM"])
+@pytest.mark.parametrize("module", [_strategy, _workflow])
+def test_a_server_optimizer_trains_a_list_that_ends_with_a_frozen_float(monkeypatch, module, name):
+    model = [np.float32([1]), np.float32([5])]
+    mock_averager(monkeypatch, module, {"0": np.float32([2])})
+    if module is _workflow:
+        parameters = ndarrays_to_parameters(model)
+        strategy = getattr(legacy_strategy, name)(initial_parameters=parameters)
+        trained, frozen = run_workflow(strategy, model)
+    else:
+        strategy = {"FedAdam": FedAdam, "FedAvgM": FedAvgM}[name](fraction_evaluate=0)
+        trained, frozen = run_strategy(strategy, name_tensors(model)).to_numpy_ndarrays()
+    assert 1 < trained <= 2
+    np.testing.assert_array_equal(frozen, model[1], strict=True)
+
+
 def start_round(schema, model, **options):
     """Raises AssertionError once the checks have passed."""
     schema = MagicMock(

@@ -11,14 +11,14 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
-from flwr.app import ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
+from flwr.app import ArrayRecord, ConfigRecord, Context, Error, Message, MetricRecord, RecordDict
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg
 from flwr.supercore.run import Run
 from support import POLL_SECONDS, ROUND_SECONDS, is_member, submit_all
 
 import onesum
-from onesum.flower import OnesumMod, OnesumStrategy, _averager, _confirmation, name_tensors
+from onesum.flower import OnesumMod, OnesumStrategy, _averager, _confirmation, _outage, name_tensors
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
 
@@ -332,6 +332,20 @@ def test_the_server_follows_a_reshape_unless_it_lowers_the_noise(
         with pytest.raises(onesum.SchemaMismatchError, match="less noise"):
             strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
         assert number not in client.fetch_schedule().model_digests
+
+
+def test_the_check_of_the_schema_and_a_confirmation_wait_for_an_outage(
+    cluster: onesum.LocalCluster, device: onesum.Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A client of a named or reshaped task needs the service to check a schema."""
+    monkeypatch.setattr(_outage, "draw_outage_pause", lambda: 0)
+    error, message = onesum.UnavailableError("an outage"), assign_round(cluster)
+    client: Any = InterruptedClient(cluster.client, error, "_check_schema", "fetch_open_round")
+    OnesumStrategy(FedAvg(), client, SCHEMA)
+    run_node(client, device, message, build_handler())
+    assert cluster.client.fetch_receipt(cluster.close_round(), device) is not None
+    content = RecordDict({_confirmation.CONFIRMATION_RECORD_KEY: ConfigRecord()})
+    assert not run_node(client, device, Message(content, 1, "train"), MagicMock()).content
 
 
 def test_a_second_start_takes_the_round_that_the_first_failed_to_assign(

@@ -6,8 +6,12 @@ The model may have tensors that the schema lacks, such as frozen ones. They keep
 from typing import Any
 
 import numpy as np
+from flwr.server import strategy as legacy_strategies
+from flwr.serverapp.strategy import FedAvgM
+from flwr.serverapp.strategy.fedopt import FedOpt
 from numpy.typing import NDArray
 
+from onesum.flower._guarantees import walk_referenced_objects
 from onesum.flower._tensors import Tensors, get_layout, is_tensor_list
 
 # These overflow when a strategy multiplies them by the total weight.
@@ -16,9 +20,12 @@ WIDE_TYPES = {"float16": "float32"} | dict.fromkeys(
 )
 
 
-def build_strategy_input(mean: Tensors, model: Tensors) -> Tensors:
-    """Returns `mean` in the order of `model`, since strategies pair two models by position."""
-    tensors = model | mean if has_known_positions(mean, model) else mean
+def build_strategy_input(mean: Tensors, model: Tensors, *, is_completed: bool) -> Tensors:
+    """Returns `mean` in the order of `model`, since strategies pair two models by position.
+
+    With `is_completed`, it also has the tensors that only `model` has.
+    """
+    tensors = model | mean if is_completed else mean
     order = [*model, *map(str, range(len(tensors)))]
     ordered = {name: tensors[name] for name in order if name in tensors} | tensors
     return {
@@ -27,13 +34,14 @@ def build_strategy_input(mean: Tensors, model: Tensors) -> Tensors:
     }
 
 
-def build_next_model(result: Tensors, mean: Tensors, model: Tensors, baseline: Tensors) -> Tensors:
+def build_next_model(
+    result: Tensors, mean: Tensors, model: Tensors, baseline: Tensors, *, is_completed: bool
+) -> Tensors:
     """Undoes all conversions to wider types, which the schema would refuse in the next round.
 
     An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean.
     `baseline` holds the floats of the train message, if nodes sent their change.
     """
-    is_completed = has_known_positions(mean, model)
     if not is_completed and len(result) != len(mean) and all(map(str.isdecimal, result)):
         check_list_indexes(result, mean, baseline)
         return restore_list_types(result, mean, list(model.values()))
@@ -48,17 +56,32 @@ def build_next_model(result: Tensors, mean: Tensors, model: Tensors, baseline: T
     return model | restored if is_prefix(mean, model) else restored
 
 
-def has_known_positions(mean: Tensors, model: Tensors) -> bool:
+def has_known_positions(mean: Tensors, model: Tensors, strategy: object) -> bool:
     """Whether the strategy gets the tensors of `model` that `mean` lacks.
 
-    A strategy adds the frozen floats of a longer list by itself, at indexes that only it knows.
+    A strategy adds the frozen floats of a longer list by itself, at indexes that only it knows,
+    unless it has a server optimizer that holds the whole list.
     """
     if not mean.keys() < model.keys():
         return False
     return not is_tensor_list(mean) or (
         is_prefix(mean, model)
-        and all((name in mean) == (tensor.dtype.kind == "f") for name, tensor in model.items())
+        and (
+            all((name in mean) == (tensor.dtype.kind == "f") for name, tensor in model.items())
+            or len(model) in map(count_optimizer_tensors, walk_referenced_objects(strategy))
+        )
     )
+
+
+def count_optimizer_tensors(value: Any) -> int:
+    """Returns the length of the model with which `value` pairs a mean, or 0 unless it is an optimizer."""
+    if issubclass(type(value), FedOpt | FedAvgM):
+        return len(value.current_arrays or ())
+    if issubclass(type(value), legacy_strategies.FedOpt):
+        return len(value.current_weights)
+    if issubclass(type(value), legacy_strategies.FedAvgM) and value.initial_parameters:
+        return len(value.initial_parameters.tensors)
+    return 0
 
 
 def is_prefix(mean: Tensors, model: Tensors) -> bool:

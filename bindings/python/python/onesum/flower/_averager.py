@@ -53,7 +53,7 @@ class Averager:
     """
 
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
-        client._check_schema(schema)
+        retry_during_outage(partial(client._check_schema, schema), FIRST_REPLY_TIMEOUT_SECONDS)
         # A schema that decodes no sum must fail before the nodes train.
         schema.decode_sum(np.zeros(schema.dimension, np.int64), model=None)
         self._client = client

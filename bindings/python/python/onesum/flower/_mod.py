@@ -92,10 +92,15 @@ class OnesumMod:
         handle_message = call_next
         if category == MessageType.TRAIN:
             if CONFIRMATION_RECORD_KEY in message.content:
-                self._client.fetch_open_round(Device(self._get_device_path(context)))
+                confirm = partial(
+                    self._client.fetch_open_round, Device(self._get_device_path(context))
+                )
+                retry_during_outage(confirm, FIRST_REPLY_TIMEOUT_SECONDS)
                 return Message(RecordDict(), reply_to=message)
             instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
-            self._client._check_schema(instruction.schema)
+            retry_during_outage(
+                partial(self._client._check_schema, instruction.schema), FIRST_REPLY_TIMEOUT_SECONDS
+            )
             device = Device(self._get_device_path(context))
             if not self._is_selected(device, instruction.round_number):
                 logger.info("round %d does not select this node", instruction.round_number)

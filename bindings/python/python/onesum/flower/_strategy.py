@@ -11,7 +11,7 @@ from flwr.serverapp.exception import InconsistentMessageReplies
 from flwr.serverapp.strategy import Result, Strategy
 
 from onesum import Client, Schema
-from onesum.flower._aggregation import build_next_model, build_strategy_input
+from onesum.flower._aggregation import build_next_model, build_strategy_input, has_known_positions
 from onesum.flower._averager import Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
 from onesum.flower._tensors import build_array_record, name_tensors
@@ -105,6 +105,7 @@ class OnesumStrategy(Strategy):
         if mean is None:
             return None, None
         model = name_tensors(self._model)
+        is_completed = has_known_positions(mean.tensors, model, self._strategy)
         metrics = average_metrics(
             record
             for reply in mean.replies
@@ -113,7 +114,9 @@ class OnesumStrategy(Strategy):
         )
         content = RecordDict(
             {
-                "arrays": build_array_record(build_strategy_input(mean.tensors, model)),
+                "arrays": build_array_record(
+                    build_strategy_input(mean.tensors, model, is_completed=is_completed)
+                ),
                 "metrics": MetricRecord(
                     {**metrics, **mean.metrics, self._weighted_by_key: mean.total_weight}
                 ),
@@ -122,7 +125,9 @@ class OnesumStrategy(Strategy):
         reply = Message(content, reply_to=messages[0])
         arrays, aggregated_metrics = self._strategy.aggregate_train(server_round, [reply])
         if arrays is not None:
-            tensors = build_next_model(name_tensors(arrays), mean.tensors, model, mean.baseline)
+            tensors = build_next_model(
+                name_tensors(arrays), mean.tensors, model, mean.baseline, is_completed=is_completed
+            )
             arrays = build_array_record(tensors)
         return arrays, aggregated_metrics
 

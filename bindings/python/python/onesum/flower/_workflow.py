@@ -14,7 +14,7 @@ from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECOR
 from flwr.serverapp import Grid
 
 from onesum import Client, Schema
-from onesum.flower._aggregation import build_next_model, build_strategy_input
+from onesum.flower._aggregation import build_next_model, build_strategy_input, has_known_positions
 from onesum.flower._averager import Average, Averager, average_metrics
 from onesum.flower._guarantees import check_strategy, walk_referenced_objects
 from onesum.flower._tensors import name_tensors
@@ -73,7 +73,10 @@ class OnesumWorkflow:
             return
 
         previous = name_tensors(parameters_to_ndarrays(parameters))
-        tensors = list(build_strategy_input(mean.tensors, previous).values())
+        is_completed = has_known_positions(mean.tensors, previous, context.strategy)
+        tensors = list(
+            build_strategy_input(mean.tensors, previous, is_completed=is_completed).values()
+        )
         metrics = average_metrics(
             reply.content.config_records.get(FIT_METRICS_RECORD_KEY, {})
             for reply in mean.replies
@@ -95,7 +98,9 @@ class OnesumWorkflow:
         else:
             new_tensors = name_tensors(parameters_to_ndarrays(new_parameters))
             tensors = list(
-                build_next_model(new_tensors, mean.tensors, previous, mean.baseline).values()
+                build_next_model(
+                    new_tensors, mean.tensors, previous, mean.baseline, is_completed=is_completed
+                ).values()
             )
             records[MAIN_PARAMS_RECORD] = recorddict_compat.parameters_to_arrayrecord(
                 ndarrays_to_parameters(tensors), keep_input=True
