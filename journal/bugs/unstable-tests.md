@@ -48,3 +48,10 @@ Forking in parallel was not tried: that queue also limits the load on the suites
 | `excess_long_polls_are_refused_and_the_others_outlast_the_uploads`, `a_slow_append_does_not_lose_to_the_appends_of_other_nodes` | A request that the test held open timed out, with 20 test threads on four cores | All tests prepared their uploads in Rayon's global pool, where 20 phones waited 18 s behind other tests' cohorts | A few phones are prepared on the test's thread, and cohorts in a pool of their own |
 
 `largest_task_runs_locked_under_the_default_limit` once met the replicas' timeout of 5 s, when it ran nine times slower than in CI. It is unchanged.
+
+Repeated runs of every suite at a load of 400 then found two tests that acted before their precondition held. Both now wait for it, and assert what they did before.
+
+| Test | How it showed | Missing precondition |
+|---|---|---|
+| `the_double_vote_of_two_rolled_back_replicas_is_caught` | The checker reported the second key without naming the outcome | An observer had recorded the first outcome before the aggregators were killed |
+| `a_copy_from_before_the_first_start_uses_the_store_only_after_set_store` | The copy called the original's round a gap | The original had archived its genesis and its certificate, which happens in the background. It was stopped 0.5 s after the outcome |

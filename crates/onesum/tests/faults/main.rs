@@ -8,7 +8,7 @@ use onesum_launcher::{StateFile, get_memory_directory};
 use onesum_log::{Reply as LogReply, Response};
 use onesum_protocol::RoundNumber;
 use onesum_sim::checker::Promise;
-use onesum_sim::history::Event;
+use onesum_sim::history::{DocumentKind, Event};
 use onesum_testing::wait_until_async;
 
 use self::proxy::{Defect, start_proxy};
@@ -150,6 +150,14 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
     };
     wait_until_async("three replicas have finished round 2", async || {
         (0..3).all(has_finished_round_2)
+    })
+    .await;
+
+    wait_until_async("the outcome of round 2 has been served", async || {
+        workspace.read_events("0.jsonl").any(|event| {
+            matches!(event, Event::Document(document)
+                if (document.round, document.kind) == (RoundNumber(2), DocumentKind::Outcome))
+        })
     })
     .await;
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use onesum_cluster::{Backend, Cluster, read_cluster_access};
+use onesum_protocol::Digest;
 use onesum_storage::StoreAddress;
 use onesum_testing::{wait_until, wait_until_async};
 
@@ -285,6 +286,7 @@ async fn check_copy_with_shared_store(has_genesis: bool) {
     );
     original.start_nodes().await;
     let cohort = original.fill_round(1, FLOOR).await;
+    wait_for_blob(&store.join("log-states"));
     stop_nodes(&mut original);
 
     // The copy has the same ports, so the two deployments run in turn.
@@ -298,6 +300,7 @@ async fn check_copy_with_shared_store(has_genesis: bool) {
 
     original.start_nodes().await;
     original.publish_round(&cohort).await;
+    wait_for_blob(&store.join("outcomes"));
     stop_nodes(&mut original);
 
     copy.cluster.start_all().unwrap();
@@ -307,6 +310,17 @@ async fn check_copy_with_shared_store(has_genesis: bool) {
     cohort.assert_published(&copy.build_client()).await;
     copy.publish_round(&copy.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await)
         .await;
+}
+
+/// Waits for a complete file below `directory`. Aggregators archive states and certificates in the background.
+fn wait_for_blob(directory: &Path) {
+    let is_complete = |path: &PathBuf| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.parse::<Digest>().is_ok()
+    };
+    wait_until(&format!("{} has a blob", directory.display()), || {
+        directory.exists() && list_files(directory).iter().any(is_complete)
+    });
 }
 
 /// Repeats a command until the servers that have just started answer it, and returns its standard output.
