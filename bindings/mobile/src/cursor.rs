@@ -14,6 +14,7 @@ use onesum_client::{
     CacheFallback, CheckInOptions, ClientError, DEFAULT_RETRY_TIMEOUT, MAX_RETRY_AFTER,
     RequestError, RetryPolicy, UnconfirmedReply, add_jitter,
 };
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Digest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
@@ -581,10 +582,17 @@ impl Cursor {
             {
                 self.get_current_policy().stop_retrying();
             }
-            match self.get_current_policy().plan_request(now, |_| false) {
-                Some((url_index, _)) => self.get_current_policy().select_url(url_index),
-                None => self.set_fallback(Some(CacheFallback::from_code(error.code()))),
+            let policy = self.get_current_policy();
+            let (failed_index, plan) = (policy.url_index(), policy.plan_request(now, |_| false));
+            let fallback = CacheFallback::from_code(error.code());
+            match plan {
+                Some((url_index, _)) => policy.select_url(url_index),
+                None => self.set_fallback(Some(fallback)),
             }
+            let retry_after = match plan {
+                None if fallback == CacheFallback::WithRetries => None,
+                _ => select_retry_after(&error, retry_after, failed_index, plan, now),
+            };
             return self.count_failure(&error, retry_after);
         }
         self.is_at_prefix_holder =
@@ -595,10 +603,9 @@ impl Cursor {
             policy.pin_url(url_index);
         }
         // Only the reply that leads can end the transfer, so its URL is asked again.
-        let next_index = (policy
-            .plan_request(now, |_| false)
-            .map(|(url_index, _)| url_index))
-        .or_else(|| Some(policy.find_leading_reply()?.0));
+        let plan = policy.plan_request(now, |_| false);
+        let next_index =
+            (plan.map(|(url_index, _)| url_index)).or_else(|| Some(policy.find_leading_reply()?.0));
         let has_usable_url = policy.list_usable_urls().next().is_some();
         match next_index {
             Some(url_index) => self.move_to_url(url_index),
@@ -606,6 +613,7 @@ impl Cursor {
             None if has_usable_url => self.set_fallback(None),
             None => return Err(self.explain_failure(ClientError::Reply(error).into())),
         }
+        let retry_after = select_retry_after(&error, retry_after, url_index, plan, now);
         self.count_failure(&error, retry_after)
     }
 
@@ -632,5 +640,24 @@ impl Cursor {
                 "the service is behind what this device has seen, so it gets no upload: {reason}"
             ))
         })
+    }
+}
+
+/// Returns the wait that the URL in `plan` has asked for. The `retry_after` of the URL at `failed_index` applies to
+/// another only after `overloaded`, since the aggregators share their replicas and stores.
+fn select_retry_after(
+    error: &RequestError,
+    retry_after: Option<Duration>,
+    failed_index: usize,
+    plan: Option<(usize, Duration)>,
+    now: Duration,
+) -> Option<Duration> {
+    match plan {
+        Some((url_index, ready_at))
+            if url_index != failed_index && error.code() != Some(ErrorCode::Overloaded) =>
+        {
+            retry_after.map(|retry_after| retry_after.min(ready_at.saturating_sub(now)))
+        }
+        _ => retry_after,
     }
 }

@@ -200,7 +200,7 @@ fn delay_follows_a_bounded_retry_after() {
     for (header, minimum_ms) in cases {
         let reply = HttpReply {
             retry_after: Some(header.into()),
-            ..build_problem(ErrorCode::Unavailable)
+            ..build_problem(ErrorCode::Overloaded)
         };
         let (delay, minimum) = (
             expect_request(app.reply(&request, reply)).delay,
@@ -211,6 +211,25 @@ fn delay_follows_a_bounded_retry_after() {
             "{header}: {delay:?}"
         );
     }
+}
+
+#[test]
+fn the_retry_after_of_an_unavailable_url_delays_only_that_url() {
+    let app = App::create();
+    let mut requests = vec![expect_request::<()>(Ok(app.launch().find_round()))];
+    for index in 0..3 {
+        let reply = HttpReply {
+            retry_after: Some("30".into()),
+            ..build_problem(ErrorCode::Unavailable)
+        };
+        requests.push(expect_request(app.reply(&requests[index], reply)));
+    }
+    assert_eq!(
+        HashSet::<_>::from_iter(requests[..3].iter().map(get_host)).len(),
+        3
+    );
+    let delays = Vec::from_iter(requests.iter().map(|request| request.delay.as_secs()));
+    assert!(matches!(delays[..], [0, 0, 0, 29..=30]), "{delays:?}");
 }
 
 #[test]
