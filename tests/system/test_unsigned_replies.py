@@ -129,3 +129,49 @@ def test_a_python_client_from_an_outage_is_pickled_and_submits_to_a_named_round(
     deployment.start_nodes("aggregator")
     assert client.submit(device, [1] * DIMENSION, round_number=1).round_number == 1
     assert client.trust.task_id == task_id
+
+
+@pytest.mark.parametrize("call", ["fetch_schema", "submit"])
+def test_a_new_client_finds_a_reshape_after_an_outage(create_deployment, call):
+    """The outage lasts for the client's first three requests."""
+    deployment = create_deployment(
+        "--no-models", "--memory-budget-mib", 1024, schema=build_schema(5, 1)
+    ).start_service()
+    schema, schema_path = build_schema(7, 1), deployment.root / "new.json"
+    schema_path.write_text(schema.to_json())
+    deployment.run("task", "reshape", deployment.directory, "default", "--schema", schema_path)
+    for _ in range(8):
+        deployment.abort_round()
+    [device] = deployment.enroll_devices(1)
+    failures = [(503, "text/plain", b"")] * 3
+
+    with HttpProxy(deployment, lambda _: failures and failures.pop()) as proxy:
+        client = onesum.Client(deployment.trust_path, proxy.url)
+        if call == "fetch_schema":
+            assert client.fetch_schema(9).to_json() == schema.to_json()
+        else:
+            update = schema.encode(
+                {"weights": np.full(7, 0.01, np.float32)}, weight=1, device=device, model=None
+            )
+            assert client.submit(device, update, round_number=9).round_number == 9
+    assert not failures
+
+
+def test_a_submit_to_a_named_round_asks_a_failed_cache_once_for_each_file(create_deployment):
+    deployment = create_deployment("--memory-budget-mib", 1024).start_service()
+    update_path, schema_path = deployment.root / "update.safetensors", deployment.root / "new.json"
+    save_tensors(update_path, 5)
+    schema_path.write_text(build_schema(5, 1).to_json())
+    options = "--schema", schema_path, "--no-models"
+    deployment.run("task", "create", deployment.directory, "german", *options)
+    submit = *build_submit_arguments(deployment, update_path), "--task", "german", "--round", 1
+    paths = []
+
+    def intercept(path):
+        paths.append(path)
+        return 502, "text/plain", b""
+
+    with HttpProxy(deployment, intercept) as cache:
+        deployment.run_client(*submit, "--download-url", cache.url)
+    assert paths
+    assert len(paths) == len(set(paths))

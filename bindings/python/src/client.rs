@@ -201,7 +201,7 @@ impl Client {
 
     /// Like `Schema.check_task`, but looks for a reshape before it raises.
     fn _check_schema(&self, py: Python<'_>, schema: &Schema) -> PyResult<()> {
-        self.check_schema(py, &schema.0)
+        check_schema(py, &self.get_inner(py)?, &schema.0, None)
     }
 
     /// Returns the `schema_digest` of a round, as of the latest `fetch_schedule`.
@@ -414,7 +414,12 @@ impl Client {
             let found = self.find_task(py, finder, &task.name, timeout)?;
             task.client.get_or_init(|| found.into());
         }
-        let (update, client) = (self.extract_update(update, model)?, self.get_inner(py)?);
+        let client = self.get_inner(py)?;
+        if let (Some(_), Ok(encoded)) = (options.round, update.cast::<EncodedUpdate>()) {
+            let finder = client.with_outage_timeout();
+            check_schema(py, &finder, &encoded.get().schema, timeout)?;
+        }
+        let update = self.extract_update(update, model)?;
         let submission =
             client.submit_with_report(Arc::new(device.to_store(training_token)), update, &options);
         let report = block_on_with_timeout(py, timeout, submission)?;
@@ -759,26 +764,6 @@ impl Client {
         self.inner.lock().get_or_create(create).cloned()
     }
 
-    fn check_schema(&self, py: Python<'_>, schema: &onesum_tensors::Schema) -> PyResult<()> {
-        let client = self.get_inner(py)?;
-        let check_specs = || {
-            find_spec(&client.get_latest_trust().task, |spec| {
-                schema.check_task(spec)
-            })
-        };
-        match check_specs() {
-            Err(_) => {
-                // Another thread may have fetched the specs since the check.
-                block_on(py, async {
-                    client.try_refresh_specs().await.into_py_result()
-                })?;
-                check_specs()
-            }
-            result => result,
-        }
-        .into_py_result()
-    }
-
     fn with_versions(&self, versions: &[TaskVersion], is_found_by_name: bool) -> PyResult<Self> {
         Ok(Self {
             file_trust: Arc::clone(&self.file_trust),
@@ -864,7 +849,7 @@ impl Client {
                 encoding: Encoding::default(),
             });
         };
-        self.check_schema(py, &encoded.schema)?;
+        check_schema(py, &client, &encoded.schema, None)?;
         let bound = encoded.model_digest;
         if given != bound && given != ModelDigest::NONE {
             return Err(ClientError::InconsistentModel { bound, given }.into_py_err());
@@ -875,6 +860,31 @@ impl Client {
             encoding: encoded.encoding.clone(),
         })
     }
+}
+
+/// Fails unless some spec of the task has `schema`.
+fn check_schema(
+    py: Python<'_>,
+    client: &onesum_client::Client,
+    schema: &onesum_tensors::Schema,
+    timeout: Option<f64>,
+) -> PyResult<()> {
+    let check_specs = || {
+        find_spec(&client.get_latest_trust().task, |spec| {
+            schema.check_task(spec)
+        })
+    };
+    match check_specs() {
+        Err(_) => {
+            // Another thread may have fetched the specs since the check.
+            block_on_with_timeout(py, timeout, async {
+                client.try_refresh_specs().await.into_py_result()
+            })?;
+            check_specs()
+        }
+        result => result,
+    }
+    .into_py_result()
 }
 
 /// A receipt outlives its device file, and stays verifiable without it.

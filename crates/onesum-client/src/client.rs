@@ -208,8 +208,10 @@ impl Client {
         aggregators: Aggregators,
         fetch: impl Fn(Aggregators) -> F,
     ) -> Result<T, ClientError> {
-        let has_failed = self.have_caches_failed.load(Ordering::Relaxed);
-        self.fetch_through_caches(aggregators, !has_failed, fetch)
+        // A cache's retries would use up the time that is left for an upload to a named round.
+        let retries_caches =
+            !self.have_caches_failed.load(Ordering::Relaxed) && !self.aggregators.outlasts_outages;
+        self.fetch_through_caches(aggregators, retries_caches, fetch)
             .await
     }
 

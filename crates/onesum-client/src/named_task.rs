@@ -87,18 +87,27 @@ impl Client {
 
     /// Like [`Self::refresh_specs`], but fails in an outage, since the task may then have a spec that the client lacks.
     pub async fn try_refresh_specs(&self) -> Result<bool, ClientError> {
+        self.refresh_specs_from(self.aggregators.without_retries())
+            .await
+    }
+
+    /// Like [`Self::try_refresh_specs`], but fails only after `retry_timeout`.
+    pub async fn refresh_specs_with_retries(&self) -> Result<bool, ClientError> {
+        self.refresh_specs_from(self.aggregators.clone()).await
+    }
+
+    async fn refresh_specs_from(&self, aggregators: Aggregators) -> Result<bool, ClientError> {
         let known = self.get_latest_trust();
-        match self.fetch_specs().await {
+        match self.fetch_specs(aggregators).await {
             Err(error) if error.is_outage() => Err(error),
             _ => Ok(self.get_latest_trust().task.versions() != known.task.versions()),
         }
     }
 
-    async fn fetch_specs(&self) -> Result<(), ClientError> {
+    async fn fetch_specs(&self, aggregators: Aggregators) -> Result<(), ClientError> {
         let path = build_entry_path(&self.trust.task.id().to_string());
         let parse = |status, body: &[u8]| self.latest_trust.apply_entry_reply(status, body);
-        let aggregators =
-            (self.aggregators.without_retries()).with_max_reply_bytes(MAX_CATALOGUE_BYTES);
+        let aggregators = aggregators.with_max_reply_bytes(MAX_CATALOGUE_BYTES);
         let (last, earlier) = (aggregators.fetch_confirmed(&path, parse, Option::is_some)).await?;
         match (last.into_iter().chain(earlier.flatten())).max_by_key(Vec::len) {
             Some(versions) => self.latest_trust.truncate_versions(&versions),
@@ -141,7 +150,7 @@ impl Client {
 
     /// Returns the trust with the spec and the schema that the catalogue now lists for `round`.
     pub async fn fetch_round_trust(&self, round: RoundNumber) -> Result<Trust, ClientError> {
-        self.refresh_specs().await;
+        self.refresh_specs_with_retries().await?;
         let mut trust = self.get_latest_trust().select_round_spec(round);
         if trust.schema.is_none() {
             trust.schema = self

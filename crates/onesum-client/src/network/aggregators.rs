@@ -61,7 +61,7 @@ pub struct Aggregators {
     /// That of [`Self::fetch`] and of a download.
     pub(super) retry_timeout: Duration,
     /// See [`Self::with_outage_timeout`].
-    outlasts_outages: bool,
+    pub(crate) outlasts_outages: bool,
     /// See [`Self::with_waiting`].
     pub(super) is_waiting: bool,
     pub(crate) options: ClientOptions,

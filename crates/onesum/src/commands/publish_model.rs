@@ -49,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.client.build_client(&display)?;
     let trainer_key = read_key_file(&arguments.trainer_key)?;
     runtime::block_on_current_thread(async {
-        client.refresh_specs().await;
+        client.refresh_specs_with_retries().await?;
         let max_size = (client.get_latest_trust().task.list_recent_versions())
             .map(compute_max_model_size)
             .fold(0, usize::max);
