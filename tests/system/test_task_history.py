@@ -229,6 +229,19 @@ def test_a_device_that_holds_a_dropped_task_s_outcome_reports_it_as_lost(start_d
     assert "gap of a recovery" in deployment.run_client(*result, exit_code=3)
 
 
+def test_a_repeated_change_writes_the_history_that_the_first_did_not(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.run_admin("backup", deployment.backup)
+    # This leaves the authority's directory as a command does that is killed after its request.
+    deployment.change_task("retire", "german", is_remote=True)
+    output = deployment.run("task", "retire", deployment.directory, "german", exit_code=None)
+    assert "already retired" in output
+
+    deployment.recover_from_backups(deployment.backup)
+    assert deployment.fetch_json("catalogue/german")["state"] != "active"
+
+
 def add_delegate(deployment, name):
     """Returns the path and the public key of a delegate for the tasks whose names begin with `name`."""
     path = deployment.root / f"{name}.key"

@@ -1,7 +1,7 @@
 //! `onesum move-host` and `replace-host`: give separate hosts new addresses, or rebuild a lost one.
 //!
 //! The authority issues certificates, and gives each host that calls a moved node the list of all addresses.
-//! The deployment file changes last, so the commands can be repeated.
+//! The deployment file changes only once the host runs, so the commands can be repeated.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -78,13 +78,27 @@ impl Deployment {
         moved: Option<&Host>,
         options: &LinkOptions<'_>,
     ) -> Result<PolicyReport, ClusterError> {
-        let lost = self.list_lost_nodes(name).await?;
+        let lost = self.list_lost_nodes(name)?;
         let (spec, nodes) = match moved {
             Some(host) => self.plan_move(std::slice::from_ref(host))?,
             None => (self.spec.clone(), lost.clone()),
         };
         self.check_resolvable(&nodes[0].host)?;
-        let record = format!("{} {}\n", lost[0].host.address, nodes[0].host.address);
+        let (old_address, address) = (&lost[0].host.address, &nodes[0].host.address);
+        let record = format!("{old_address} {address}\n");
+        // The new host of an interrupted call keeps its etcd member and its certificates.
+        let record_path =
+            (self.authority_directory).join(format!("{}{name}", layout::REPLACEMENT_FILE_PREFIX));
+        let earlier_record = ignore_not_found(fs::read_to_string(&record_path))
+            .map_err(files::map_io_error("read", &record_path))?;
+        // That call may have given the deployment file the new address.
+        let has_record = earlier_record.as_ref().is_some_and(|earlier| {
+            *earlier == record
+                || (old_address == address && earlier.ends_with(&format!(" {address}\n")))
+        });
+        if !has_record || old_address != address {
+            require_stopped_nodes(&lost, name).await?;
+        }
         self.read_owner_keys(options.owner_key_files)?;
         let (mut access, _key_file) = self.configure_access()?;
         let admin = Admin::connect(&access).await?;
@@ -96,12 +110,6 @@ impl Deployment {
             (nodes.into_iter())
                 .filter(|node| node.role != Role::Store || self.serves_store(node, &map)),
         );
-        // The new host of an interrupted call keeps its etcd member and its certificates.
-        let record_path =
-            (self.authority_directory).join(format!("{}{name}", layout::REPLACEMENT_FILE_PREFIX));
-        let earlier_record = ignore_not_found(fs::read(&record_path))
-            .map_err(files::map_io_error("read", &record_path))?;
-        let has_record = earlier_record.as_deref() == Some(record.as_bytes());
         let is_started = has_started_replacement(&nodes, has_record).await?;
         let mut member_id = 0;
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
@@ -145,14 +153,15 @@ impl Deployment {
         if let Some(member) = nodes.iter().find(|node| node.role == Role::Etcd) {
             wait_for_etcd_member(&access, &member.get_name(), deadline).await?;
         }
-        fs::remove_file(&record_path).map_err(files::map_io_error("remove", &record_path))?;
         self.replace_spec(spec)?;
         // This restarts the etcd members, which needs the new one for a quorum.
-        self.publish_policy(options, |_| ()).await
+        let report = self.publish_policy(options, |_| ()).await?;
+        fs::remove_file(&record_path).map_err(files::map_io_error("remove", &record_path))?;
+        Ok(report)
     }
 
-    /// Returns the nodes of host `name`. None may run, or need a secret that the authority lacks.
-    async fn list_lost_nodes(&self, name: &str) -> Result<Vec<Placement>, ClusterError> {
+    /// Returns the nodes of host `name`. None may need a secret that the authority lacks.
+    fn list_lost_nodes(&self, name: &str) -> Result<Vec<Placement>, ClusterError> {
         self.require_current_release()?;
         let mut nodes = self.spec.topology.nodes.clone();
         nodes.retain(|node| node.host.is_separate_host() && node.host.get_name() == name);
@@ -162,10 +171,6 @@ impl Deployment {
             if matches!(node.role, Role::Enclave | Role::Enrolment) {
                 return reject(format!(
                     "the authority lacks the keys of {node_name}; restore its directory from a backup, or run `onesum replace-replica` for a replica"
-                ));
-            } else if is_listening((node.host.address.as_str(), node.port)).await {
-                return reject(format!(
-                    "{node_name} is running; stop host {name} and empty its directory first"
                 ));
             }
         }
@@ -323,6 +328,18 @@ impl Deployment {
         }
         Ok(Vec::from_iter(names))
     }
+}
+
+async fn require_stopped_nodes(nodes: &[Placement], host_name: &str) -> Result<(), ClusterError> {
+    for node in nodes {
+        if is_listening((node.host.address.as_str(), node.port)).await {
+            return Err(ClusterError::InvalidOption(format!(
+                "{} is running; stop host {host_name} and empty its directory first",
+                node.get_name()
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Whether one of `nodes` runs at its new address. That is an error without `has_record`, which says that an

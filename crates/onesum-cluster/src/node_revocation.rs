@@ -23,6 +23,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(70);
 pub struct RemovalReport {
     /// The name of the aggregator's separate host.
     pub host: Option<String>,
+    /// Whether an earlier call has removed the aggregator, so that its host is unknown.
+    pub is_repetition: bool,
     /// After an error, the next change of the policy's certificates includes the revocation.
     pub revocation: Result<PolicyReport, ClusterError>,
 }
@@ -119,7 +121,11 @@ impl Deployment {
     ) -> Result<RemovalReport, ClusterError> {
         let node = self.find_placement(name);
         let known = self.require_known_certificates(name, Role::Aggregator, &[]);
-        let host = self.remove_aggregator_files(name)?;
+        let is_repetition = node.is_none() && self.awaits_revocation(name).await?;
+        let host = match is_repetition {
+            true => None,
+            false => self.remove_aggregator_files(name)?,
+        };
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         while let (Some(node), None) = (&node, &host)
             && self.directory.join(layout::PROCESS_LIST_FILE).exists()
@@ -138,8 +144,29 @@ impl Deployment {
         };
         Ok(RemovalReport {
             host,
+            is_repetition,
             revocation: revoke.await,
         })
+    }
+
+    /// Whether an interrupted call has removed the aggregator `name`, and the replicas' policy lacks its revocation.
+    async fn awaits_revocation(&self, name: &str) -> Result<bool, ClusterError> {
+        if !name.starts_with(&Role::Aggregator.to_string()) || !Location::is_valid_address(name) {
+            return Ok(false);
+        }
+        let recorded = self.open_certificate_records().list_recorded(name)?;
+        if recorded.is_empty() {
+            return Ok(false);
+        }
+        let (access, _key_file) = self.configure_access()?;
+        Ok(self
+            .fetch_latest_trust(&access)
+            .await?
+            .is_some_and(|trust| {
+                let revoked = trust.policy().map(|policy| &policy.revoked_certificates);
+                (recorded.iter())
+                    .any(|serial| revoked.is_none_or(|revoked| !revoked.contains(serial)))
+            }))
     }
 
     fn find_placement(&self, name: &str) -> Option<Placement> {

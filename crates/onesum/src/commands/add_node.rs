@@ -95,6 +95,9 @@ pub fn run_remove_aggregator(arguments: RemovalArguments) -> anyhow::Result<Exit
         deployment.remove_aggregator(&name, options).await
     })?;
     let next_step = match report.host {
+        None if report.is_repetition => {
+            "delete its table from its host's nodes.toml, if that still has one".to_owned()
+        }
         None => "a running `onesum up` drains it".to_owned(),
         Some(host) => format!(
             "on host {host}, delete its table from nodes.toml, and its directory once it has exited"

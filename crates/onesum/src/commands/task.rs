@@ -4,8 +4,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use onesum_client::{Client, TaskOptions, read_key_file, read_trust_file};
+use onesum_client::{
+    Client, ClientError, TaskOptions, TaskOptionsError, read_key_file, read_trust_file,
+};
 use onesum_cluster::{find_task_history_directory, layout, list_aggregator_urls};
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::catalogue::TaskEntry;
 use onesum_protocol::{PublicKey, SigningKey};
 use serde_json::{Value, json};
@@ -243,14 +246,42 @@ impl ServiceArguments {
     }
 }
 
+/// Whether the refusal `error` may mean that the task already has the change.
+fn is_repetition(error: &ClientError) -> bool {
+    error.code() == Some(ErrorCode::TaskConflict)
+        || matches!(
+            error,
+            ClientError::TaskOptions(TaskOptionsError::NoChange | TaskOptionsError::Retired(_))
+        )
+}
+
 impl ChangeArguments {
+    /// Keeps `entry` in the authority's directory, or else beside the key at `key_path`.
+    async fn store_history(
+        &self,
+        client: &Client,
+        key_path: &Path,
+        entry: &TaskEntry,
+    ) -> Result<(), ClientError> {
+        if let Some(directory) = self
+            .directory
+            .as_deref()
+            .and_then(find_task_history_directory)
+        {
+            return client.store_task_history(&directory, entry).await;
+        }
+        // A key may be on a read-only mount.
+        if let Err(error) = client.store_delegate_history(key_path, entry).await {
+            tracing::warn!(
+                "the task has changed, but there is no record of that beside the key ({error}); have the operator run `onesum backup`"
+            );
+        }
+        Ok(())
+    }
+
     fn run_change(
         &self,
-        change: impl AsyncFnOnce(
-            &Client,
-            &str,
-            &SigningKey,
-        ) -> Result<TaskEntry, onesum_client::ClientError>,
+        change: impl AsyncFnOnce(&Client, &str, &SigningKey) -> Result<TaskEntry, ClientError>,
         format_report: impl FnOnce(&TaskEntry, &Value) -> String,
     ) -> anyhow::Result<()> {
         let client = self.service.build_client(self.directory.as_deref())?;
@@ -269,15 +300,22 @@ impl ChangeArguments {
         };
         let (entry, trust, history_result) = runtime::block_on_current_thread(async {
             let trust = client.fetch_epochs().await?;
-            let entry = change(&client, &self.name, &key).await?;
-            let history_result = match self.directory.as_deref().and_then(find_task_history_directory) {
-                Some(directory) => client.store_task_history(&directory, &entry).await,
-                // A key may be on a read-only mount.
-                None => (client.store_delegate_history(&key_path, &entry).await).or_else(|error| {
-                    tracing::warn!("the task has changed, but there is no record of that beside the key ({error}); have the operator run `onesum backup`");
-                    Ok(())
-                }),
+            let entry = match change(&client, &self.name, &key).await {
+                Ok(entry) => entry,
+                Err(error) => {
+                    // An earlier call may have been killed before it kept its change.
+                    if is_repetition(&error)
+                        && let Ok(entry) = client.fetch_task(&self.name).await
+                        && let Err(error) = self.store_history(&client, &key_path, &entry).await
+                    {
+                        tracing::warn!(
+                            "cannot record the task in the authority's directory: {error}"
+                        );
+                    }
+                    return Err(error.into());
+                }
             };
+            let history_result = self.store_history(&client, &key_path, &entry).await;
             Ok((entry, trust, history_result))
         })?;
         let task = describe_task(&trust, &entry)?;
