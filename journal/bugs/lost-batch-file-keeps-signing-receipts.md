@@ -10,6 +10,10 @@
 
 **Cost.** None without a loss: batch files are not checked then. After one, a round under its minimum is aborted, although it could have been published if no replica restarted.
 
-**What remains.** A loss of batch files that no aggregator sees as a lost checkpoint is noticed only when a replica needs one, and then only by the leader. The other aggregators sign receipts until the close. That takes up to 5 s, or the longer wait of a round under its minimum. Checking every batch file periodically would end that, at one read for each commit of the round.
+**The second fix.** Only the leader reads batch files, so the other aggregators at first signed receipts until the close, and every node still committed the uploads that it had admitted.
+A node that finds a checkpoint or a batch file in no store now writes `head/loss-notice`. Each node then commits nothing until it has found all of the round's blobs itself.
+The same transaction writes the repair fence, so a node that has not seen the notice cannot append. A periodic check by every node would instead cost one read for each commit of the round.
 
-**Test.** The tests of batch files in the aggregator's `tests/lost_checkpoints.rs`. One is an expected failure for what remains.
+**What remains.** A lost batch file is noticed only when a replica or a page of commitments needs it. Until then the replicas can release the round from memory.
+
+**Test.** The tests of batch files in the aggregator's `tests/lost_checkpoints.rs`. `no_node_signs_a_receipt_once_the_leader_has_missed_a_batch_file` was the expected failure, and now also holds an append in flight.

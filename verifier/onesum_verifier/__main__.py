@@ -33,7 +33,9 @@ def main(arguments: Sequence[str] | None = None) -> int:
             print(f"round {outcome.descriptor.round}: fraud confirmed; {fraud.detail}")
             return EXIT_PUBLISHED
         receipt = read_file(options.receipt) if options.receipt else None
-        outcome, task = audit_bundle(options.bundle, trust, receipt, options.task)
+        outcome, task, are_commitments_added = audit_bundle(
+            options.bundle, trust, receipt, options.task
+        )
     except (VerificationError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return EXIT_FAILED
@@ -47,6 +49,10 @@ def main(arguments: Sequence[str] | None = None) -> int:
             print(f"verified: the key of a set of {released.count} members was released")
         return EXIT_ABORTED
     print(f"verified: {subject} published a sum of {task.parameters.dimension} values")
+    if are_commitments_added:
+        print("verified: the sum opens the sum of the members' commitments")
+    else:
+        print("not verified: the bundle has no commitments, so their sums are the replicas'")
     if any(outcome.model_digest):
         print(f"verified: every member signed the model {outcome.model_digest.hex()}")
     if receipt is not None:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from . import audit, links
 from .codec import encode_sum
+from .commitment_list import compute_list_size, verify_commitment_list
 from .errors import VerificationError, require
 from .layout_v2 import select_layout
 from .messages import MAX_ENTRY_BYTES, Outcome, PublishedV2, PublishedV3, decode_outcome
@@ -27,8 +28,12 @@ def audit_bundle(
     trust: Trust,
     receipt_document: bytes | None = None,
     task_name: str = FIRST_TASK_NAME,
-) -> tuple[Outcome, Task]:
-    """Runs the full audit, and returns the verified outcome, whether published or aborted, with its task."""
+) -> tuple[Outcome, Task, bool]:
+    """Runs the full audit.
+
+    Returns the verified outcome, whether published or aborted, its task, and whether the members'
+    commitments were added.
+    """
     version, round_number = _parse_manifest(read_file(directory / _MANIFEST))
     if (epochs_path := directory / "epochs.bin").exists():
         trust = links.verify_chain(trust, links.decode_chain(read_file(epochs_path)))
@@ -76,10 +81,18 @@ def audit_bundle(
     max_list_bytes = 9 + MAX_ENTRY_BYTES * task.parameters.max_clients
     list_document = read_file(directory / "members.bin", max_list_bytes)
     members = audit.verify_member_list(task, outcome, list_document)
+    # The entries of earlier versions contain their commitments.
+    are_commitments_added = version < 3
+    if (commitments_path := directory / "commitments.bin").exists():
+        is_expected = isinstance(outcome.verdict, PublishedV3)
+        require(is_expected, "file", f"{commitments_path} does not belong to the outcome")
+        commitments = read_file(commitments_path, compute_list_size(task.layout, outcome))
+        verify_commitment_list(task.layout, outcome, members, commitments)
+        are_commitments_added = True
     if receipt_document is not None:
         receipt = audit.verify_receipt(trust, outcome, receipt_document)
         audit.verify_receipted_entry(task, outcome, receipt, members)
-    return outcome, task
+    return outcome, task, are_commitments_added
 
 
 def read_file(path: Path, max_bytes: int = MAX_SMALL_FILE_BYTES) -> bytes:

@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 from live_cluster import TIMEOUT_SECONDS, run_onesum, save_live_round
 from vectors import (
+    COMMITMENTS,
     EPOCHS,
     EPOCHS_V2,
     OPENING,
@@ -172,7 +173,17 @@ def live(live_directory: Path, tmp_path: Path) -> Inputs:
 def test_live_round(live: Inputs) -> None:
     task = parse_trust((live.directory / "trust.toml").read_bytes()).task
     assert task.layout.row_count > 1
-    live.assert_audit(0, "the sum includes the receipted update")
+    live.assert_audit(0, "members' commitments\nverified: the sum includes the receipted update")
+
+
+def test_certified_sum_of_other_updates(published: Inputs) -> None:
+    case = find_case(PROTOCOL["results"], "certified sum of other updates")
+    files = {f"bundle/{name}.bin": get_bytes(case, name) for name in ["outcome", "result"]}
+    values = encode_npy()[:-56] + struct.pack("<7q", *[1] * 7)
+    published.write_files({**files, "bundle/sum.npy": values})
+    published.assert_audit(0, "not verified: the bundle has no commitments")
+    published.write_files({"bundle/commitments.bin": COMMITMENTS})
+    published.assert_audit(1, "commitment_sum: ")
 
 
 def flip_link_vote(chain: bytes) -> bytes:
@@ -187,6 +198,7 @@ def flip_link_vote(chain: bytes) -> bytes:
         ("bundle/result.bin", flip_bit(-8), "sum_digest"),
         ("bundle/result.bin", flip_bit(8), "sum_digest"),  # In the index.
         ("bundle/members.bin", lambda content: content[:-240], "list"),
+        ("bundle/commitments.bin", flip_bit(40), "commitment_list"),
         ("bundle/epochs.bin", flip_bit(-10), "policy"),
         ("bundle/epochs.bin", flip_link_vote, "link_votes"),
         ("bundle/outcome.bin", flip_bit(-10), "certificate"),

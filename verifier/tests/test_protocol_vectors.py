@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import pytest
 from vectors import (
+    COMMITMENTS,
     OPENING,
     PROTOCOL,
     PROTOCOL_V1,
@@ -18,6 +19,7 @@ from vectors import (
 
 from onesum_verifier import audit, codec, entries, links, merkle, messages
 from onesum_verifier.blake3 import derive_key
+from onesum_verifier.commitment_list import verify_commitment_list
 from onesum_verifier.ed25519 import is_valid_signature
 from onesum_verifier.trust import Trust, parse_task, parse_trust
 
@@ -205,6 +207,9 @@ def verify_result(trust: Trust, case: Case) -> None:
         audit.verify_sum(task, outcome, result)
     if "members" in case:
         members = audit.verify_member_list(task, outcome, get_bytes(case, "members"))
+    if edit := case.get("commitments"):
+        document = COMMITMENTS[: edit["start"]] + get_bytes(edit, "replacement")
+        verify_commitment_list(task.layout, outcome, members, document + COMMITMENTS[edit["end"] :])
     if "receipt" in case:
         receipt = audit.verify_receipt(trust, outcome, get_bytes(case, "receipt"))
         if "inclusion_proof" in case:

@@ -31,6 +31,7 @@ PROTOCOL_V1: Case = read_vectors("v1/protocol.json")
 EPOCHS: Case = read_vectors("epochs.json")
 EPOCHS_V2: Case = read_vectors("v2/epochs.json")
 OPENING = (REPOSITORY / "test-vectors/v2/protocol-opening.bin").read_bytes()
+COMMITMENTS = (REPOSITORY / "test-vectors/protocol-commitments.bin").read_bytes()
 TRUST_V2 = parse_trust(PROTOCOL_V2["trust"].encode())
 
 

@@ -69,6 +69,7 @@ impl Participant {
         let byte_count = sample.byte_count + file_sizes.sum::<u64>();
         let report = (sample.rows).finish(&trust, &files, receipt.as_ref(), byte_count)?;
         let result = onesum_client::RoundResult {
+            are_commitments_added: false,
             outcome: report.outcome,
             sum: None,
             members: None,

@@ -141,6 +141,9 @@ pub(crate) struct RoundResult {
     /// Whether a receipt was given and is proven to be in the member list.
     #[pyo3(get)]
     is_receipt_included: bool,
+    /// Whether an audit added the members' commitments. Otherwise the check relies on the replicas' sums of them.
+    #[pyo3(get)]
+    are_commitments_added: bool,
 }
 
 #[pymethods]
@@ -181,6 +184,7 @@ impl RoundResult {
             sum,
             members: result.members,
             is_receipt_included: result.is_receipt_included,
+            are_commitments_added: result.are_commitments_added,
         };
         let base = PyClassInitializer::from(Outcome::from(&result.outcome));
         Bound::new(py, base.add_subclass(this))
@@ -197,6 +201,7 @@ impl RoundResult {
             sum: Err((GAP_REASON, gap.to_string())),
             members: None,
             is_receipt_included: false,
+            are_commitments_added: false,
         };
         let base = PyClassInitializer::from(Outcome::from_gap(gap, round));
         Bound::new(py, base.add_subclass(this))

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_protocol::{Digest, Document, RoundNumber};
+use onesum_protocol::{DecodeError, Digest, Document, RoundNumber, UploadPrefix, decode_current};
 use onesum_quorum::{BatchSource, Quorum, RoundMembers, SourceError, StoredBatch};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{build_repair_directory, locate_batch_file};
@@ -29,15 +29,37 @@ const MIN_FEED_COUNT: u32 = 32;
 
 /// The certified batches of one commit, in the order of their members.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct BatchList(Vec<StoredBatch>);
+pub(crate) struct BatchList {
+    batches: Vec<StoredBatch>,
+    /// Each member's record. A file of version 1 has none.
+    pub commitment_records: Vec<u8>,
+}
 
 impl Document for BatchList {
     const NAME: &'static str = "batch file";
     const MAGIC: [u8; 4] = *b"1SBF";
+    const VERSION: u8 = 2;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.strip_prefix(b"1SBF\x01") {
+            // Version 2 has appended a vector.
+            Some(payload) => decode_current(&[b"1SBF\x02", payload, &0_u32.to_le_bytes()].concat()),
+            None => decode_current(bytes),
+        }
+    }
 }
 
-pub(crate) fn encode_batch_file<'a>(batches: impl Iterator<Item = &'a StoredBatch>) -> Bytes {
-    BatchList(batches.cloned().collect()).to_bytes().into()
+/// `prefixes` are those of the members of `batches`.
+pub(crate) fn encode_batch_file<'a>(
+    batches: impl Iterator<Item = &'a StoredBatch>,
+    prefixes: impl Iterator<Item = &'a UploadPrefix>,
+) -> Bytes {
+    let list = BatchList {
+        batches: batches.cloned().collect(),
+        commitment_records: Vec::from_iter(prefixes.map(UploadPrefix::to_commitment_record))
+            .concat(),
+    };
+    list.to_bytes().into()
 }
 
 pub(crate) struct BatchStore {
@@ -48,19 +70,38 @@ pub(crate) struct BatchStore {
 }
 
 impl BatchStore {
+    /// Returns `None` if every store lacks the batch file of `commit`.
+    pub async fn find_batch_file(
+        &self,
+        round: RoundNumber,
+        commit: &AcceptedCommit,
+    ) -> Result<Option<BatchList>> {
+        let content = match self.store.get(&locate_batch_file(round, commit)).await {
+            Err(BlobError::NotFound(name)) => {
+                let head = self.view.wait_for(|_| true).await;
+                let _repeated_by_monitor = self
+                    .health
+                    .announce_loss(&*self.ledger, &head, round, &name)
+                    .await;
+                self.health.report_loss(round);
+                return Ok(None);
+            }
+            content => content?,
+        };
+        Ok(Some(
+            run_blocking(move || BatchList::from_bytes(&content)).await?,
+        ))
+    }
+
     async fn read_batch_file(
         &self,
         round: RoundNumber,
         commit: AcceptedCommit,
     ) -> Result<Vec<StoredBatch>, SourceError> {
-        let location = locate_batch_file(round, &commit);
-        let content = self.store.get(&location).await;
-        if matches!(content, Err(BlobError::NotFound(_))) {
-            self.health.report_loss(round);
-        }
-        let content = content.map_err(describe_error)?;
-        let list = run_blocking(move || BatchList::from_bytes(&content)).await;
-        Ok(list.map_err(describe_error)?.0)
+        let list = (self.find_batch_file(round, &commit).await).map_err(describe_error)?;
+        let describe_loss =
+            || describe_error(BlobError::NotFound(locate_batch_file(round, &commit).name));
+        Ok(list.ok_or_else(describe_loss)?.batches)
     }
 }
 

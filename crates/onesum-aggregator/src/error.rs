@@ -46,6 +46,14 @@ pub enum AggregatorError {
         "no store has the result of round {0}, and this node has not finished checking the ledger"
     )]
     ResultMissing(RoundNumber),
+    #[error(
+        "no store has the commitments of round {0}: they were lost, or the round began under an earlier release"
+    )]
+    CommitmentsLost(RoundNumber),
+    #[error(
+        "the running sum of round {0} does not have the checksum of its validated bodies; check this host's memory"
+    )]
+    ChecksumMismatch(RoundNumber),
     #[error("the sum and member list of round {0} have expired")]
     ResultExpired(RoundNumber),
     #[error("a store of the archive did not answer, and the others hold nothing under {0}")]

@@ -40,6 +40,7 @@ mod catalogue;
 mod check_in;
 mod checkpoint_health;
 mod commit;
+mod commitment_pages;
 mod config;
 mod confirmation;
 mod error;

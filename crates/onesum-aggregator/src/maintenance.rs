@@ -9,9 +9,9 @@ use futures::StreamExt;
 use onesum_protocol::RoundNumber;
 use onesum_quorum::Quorum;
 use onesum_state::blobs::{
-    BATCHES, CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
-    build_round_directory, list_group_directories, list_outcome_groups, locate_checkpoint,
-    needs_repair, parse_round,
+    BATCHES, CHECKPOINTS, COMMITMENTS, RESULTS, build_outcome_directory,
+    build_outcome_group_directory, build_round_directory, is_expired_commitment_page,
+    list_group_directories, list_outcome_groups, locate_checkpoint, needs_repair, parse_round,
 };
 use onesum_state::ledger::{
     Duty, Head, LedgerView, TaskFeed, delete_finished_round, delete_refusals,
@@ -124,6 +124,7 @@ impl Maintenance {
             self.repeat_step(|head, _| self.delete_finished_blobs(head, CHECKPOINTS)),
             self.repeat_step(|head, _| self.delete_finished_blobs(head, BATCHES)),
             self.repeat_step(|head, _| self.delete_expired_results(head)),
+            self.repeat_step(|head, _| self.delete_expired_commitments(head)),
             self.repeat_step(|head, pass_index| async move {
                 let result = self.maintain_blobs(head, pass_index).await;
                 incomplete_passes.send_modify(|count| match result {
@@ -287,6 +288,7 @@ impl Maintenance {
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<bool> {
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         let is_complete = self.repair_directory(RESULTS).await?;
+        self.repair_directory(COMMITMENTS).await?;
         let groups = list_outcome_groups(&head.trust.task, head.pending_round());
         let older_count = groups.len() - 1;
         (self.repair_directory(&build_outcome_group_directory(groups[older_count]))).await?;
@@ -325,7 +327,19 @@ impl Maintenance {
             }
         }
         let is_obsolete = |name: &_| parse_round(name).as_ref().is_some_and(is_expired);
-        Ok(self.checkpoints.delete_where(RESULTS, is_obsolete).await?)
+        self.checkpoints.delete_where(RESULTS, is_obsolete).await?;
+        Ok(self
+            .checkpoints
+            .delete_where(COMMITMENTS, is_obsolete)
+            .await?)
+    }
+
+    async fn delete_expired_commitments(&self, head: Arc<Head>) -> Result<()> {
+        let is_obsolete = |name: &_| is_expired_commitment_page(name, head.pending_round());
+        Ok(self
+            .checkpoints
+            .delete_where(COMMITMENTS, is_obsolete)
+            .await?)
     }
 
     /// Writes each map to the stores until all have taken it. A command skips those that are down, and a

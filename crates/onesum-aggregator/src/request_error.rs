@@ -57,7 +57,9 @@ impl From<AggregatorError> for RequestError {
         let detail = match cause {
             AggregatorError::RoundInGap { .. } => return Self::new(ErrorCode::RoundInGap, error),
             AggregatorError::ResultExpired(round) => return Self::from_expired_round(*round),
-            AggregatorError::OutcomeLost(_) | AggregatorError::ResultLost(_) => {
+            AggregatorError::OutcomeLost(_)
+            | AggregatorError::ResultLost(_)
+            | AggregatorError::CommitmentsLost(_) => {
                 return Self::new(ErrorCode::OutcomeLost, error);
             }
             AggregatorError::State(StateError::Quorum(_)) => {

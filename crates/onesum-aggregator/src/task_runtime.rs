@@ -23,6 +23,7 @@ use crate::commit::{
     CheckpointMonitor, CommitProgress, CommitQueue, Committer, CoveragePublisher, Pacing, Receipts,
     Watermarks,
 };
+use crate::commitment_pages::{PageStore, PageWriter};
 use crate::confirmation::StateConfirmer;
 use crate::error::Result;
 use crate::finalize::{CheckpointAdder, CheckpointLoss, Finalizer, OutcomeBuilder, RangeWorker};
@@ -425,6 +426,7 @@ impl TaskRuntime {
             self.build_finalizer().run(),
             self.build_range_worker().run(),
             self.build_feeder().run(),
+            self.build_page_writer().run(),
             self.build_maintenance().run(),
             self.build_publisher().run(),
             self.build_checkpoint_monitor().run(),
@@ -581,6 +583,7 @@ impl TaskRuntime {
 
     pub fn build_committer(&self) -> Committer {
         Committer {
+            checkpoint_health: self.checkpoint_health.clone(),
             process: self.process,
             pacing: self.build_pacing(),
             ledger: self.task.ledger.clone(),
@@ -636,6 +639,7 @@ impl TaskRuntime {
             outcome_builder: OutcomeBuilder {
                 adder: self.build_adder(),
                 batches: self.build_batch_store(),
+                pages: self.build_page_store(),
                 checkpoint_loss: CheckpointLoss::default(),
                 ledger: self.task.ledger.clone(),
                 blobs: self.task.blobs.clone(),
@@ -655,6 +659,23 @@ impl TaskRuntime {
             quorum: self.task.quorum.clone(),
             batches: self.build_batch_store(),
             view: self.view.clone(),
+        }
+    }
+
+    fn build_page_writer(&self) -> PageWriter {
+        PageWriter {
+            process: self.process,
+            pages: self.build_page_store(),
+            view: self.view.clone(),
+            announcements: self.announcements.clone(),
+            failures: self.task.failures.clone(),
+        }
+    }
+
+    fn build_page_store(&self) -> PageStore {
+        PageStore {
+            blobs: self.task.blobs.clone(),
+            batches: self.build_batch_store(),
         }
     }
 

@@ -11,9 +11,10 @@ use bytes::Bytes;
 use onesum_fs::{get_parent_directory, sync_directory};
 use onesum_protocol::catalogue::TaskVersions;
 use onesum_protocol::{
-    Certificate, CertificateError, Document, EpochChain, EpochError, MigrationRequired, Outcome,
-    Receipt, RoundNumber, Task, Trust, VerificationError, Version, compute_max_opening_size,
-    compute_max_result_size_of_any_round, join_result, split_result,
+    COMMITMENTS_HEADER, Certificate, CertificateError, Document, EpochChain, EpochError,
+    MigrationRequired, Outcome, Receipt, RoundNumber, Task, Trust, VerificationError, Version,
+    compute_max_opening_size, compute_max_record_size, compute_max_result_size_of_any_round,
+    join_result, split_result,
 };
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -30,17 +31,19 @@ const EPOCHS_FILE: &str = "epochs.bin";
 const OUTCOME_FILE: &str = "outcome.bin";
 const PREVIOUS_OUTCOME_FILE: &str = "previous-outcome.bin";
 const MEMBERS_FILE: &str = "members.bin";
+const COMMITMENTS_FILE: &str = "commitments.bin";
 const SUM_FILE: &str = "sum.npy";
 const OPENING_FILE: &str = "opening.bin";
 const RESULT_FILE: &str = "result.bin";
 const TASK_FILE: &str = "task.bin";
-const FILE_NAMES: [&str; 9] = [
+const FILE_NAMES: [&str; 10] = [
     TASK_FILE,
     MANIFEST_FILE,
     EPOCHS_FILE,
     OUTCOME_FILE,
     PREVIOUS_OUTCOME_FILE,
     MEMBERS_FILE,
+    COMMITMENTS_FILE,
     SUM_FILE,
     OPENING_FILE,
     RESULT_FILE,
@@ -53,6 +56,8 @@ pub struct Bundle {
     pub round: RoundNumber,
     /// The files, with the sum in its wire encoding.
     pub files: ResultFiles,
+    /// The members' commitments, unless the round has none or they have expired.
+    pub commitments: Option<Bytes>,
 }
 
 /// Why a directory cannot be read or written as a bundle.
@@ -91,7 +96,12 @@ impl Bundle {
         if self.files.members.is_none() {
             return Err(ClientError::MissingFile("member list"));
         }
-        self.files.verify(trust, self.round, receipt)
+        let mut result = self.files.verify(trust, self.round, receipt)?;
+        if let (Some(members), Some(document)) = (&result.members, &self.commitments) {
+            result.outcome.audit_commitments(members, document)?;
+            result.are_commitments_added = true;
+        }
+        Ok(result)
     }
 
     /// Returns the trust with which to read and audit the bundle in `directory`, if that is of the task
@@ -170,7 +180,15 @@ impl Bundle {
                 compute_list_size(task.parameters().max_clients),
             )?,
         };
-        Ok(Self { round, files })
+        // The outcome is unverified, so the task bounds its member count.
+        let member_count = claimed.members.count.min(task.parameters().max_clients) as usize;
+        let max_size = COMMITMENTS_HEADER.len() + member_count * compute_max_record_size(task);
+        let commitments = read_optional(COMMITMENTS_FILE, max_size)?;
+        Ok(Self {
+            round,
+            files,
+            commitments,
+        })
     }
 
     /// Checks that [`Self::write`] would destroy nothing at `directory` but an older bundle.
@@ -233,6 +251,7 @@ impl Bundle {
                 self.files.previous_outcome.as_deref(),
             ),
             (MEMBERS_FILE, self.files.members.as_deref()),
+            (COMMITMENTS_FILE, self.commitments.as_deref()),
             (OPENING_FILE, opening.filter(|bytes| !bytes.is_empty())),
             (RESULT_FILE, result),
         ];

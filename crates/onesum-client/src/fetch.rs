@@ -114,11 +114,9 @@ impl Client {
             outcome.outcome().round(),
             self.download_bundle(outcome).await?,
         );
-        Ok((
-            self.verify_files(bundle.files.clone(), round, receipt)
-                .await?,
-            bundle,
-        ))
+        (self.aggregators).report_progress(Progress::Verifying { round });
+        let (trust, receipt) = (self.get_latest_trust(), receipt.cloned());
+        run_blocking(move || Ok((bundle.audit(&trust, receipt.as_ref())?, bundle))).await
     }
 
     /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one, or an
@@ -469,14 +467,51 @@ impl Client {
     }
 
     /// Downloads everything that [`Bundle::audit`] needs, and checks only digests and certificates.
+    ///
+    /// It fails if the service lacks the commitments, unless a certificate shows that they have expired,
+    /// or a link that the round [may lack them](VerifiedOutcome::may_lack_commitments).
     pub async fn download_bundle(&self, outcome: &VerifiedOutcome) -> Result<Bundle, ClientError> {
+        let (round, files) = (
+            outcome.outcome().round(),
+            self.download_files(outcome).await?,
+        );
+        let list = (files.members.clone()).filter(|_| outcome.outcome().to_release().is_some());
+        let Some(list) = list else {
+            return Ok(Bundle {
+                round,
+                files,
+                commitments: None,
+            });
+        };
+        let verified = outcome.clone();
+        let members = run_blocking(move || verified.verify_members(&list)).await?;
+        match self.download_commitments(outcome, members).await {
+            Ok(commitments) => Ok(Bundle {
+                round,
+                files,
+                commitments,
+            }),
+            Err(error) => {
+                // Withheld commitments must not hide a proof of fraud.
+                self.verify_files(files, round, None).await?;
+                // The whole result may have expired during the download.
+                match self.download_members(outcome).await {
+                    Err(expiry) if expiry.code() == Some(ErrorCode::ResultExpired) => Err(expiry),
+                    _ => Err(error),
+                }
+            }
+        }
+    }
+
+    /// Like [`Self::download_bundle`], without the commitments.
+    pub async fn download_files(
+        &self,
+        outcome: &VerifiedOutcome,
+    ) -> Result<ResultFiles, ClientError> {
         let mut files = self.fetch_certificates(outcome).await?;
         files.sum = self.download_any_sum(outcome).await?;
         files.members = Some(self.download_members(outcome).await?);
-        Ok(Bundle {
-            round: outcome.outcome().round(),
-            files,
-        })
+        Ok(files)
     }
 
     /// Fetches the uploads that failed validation in `round`, which is open or still retained. The

@@ -61,6 +61,7 @@ impl OutcomeFollower {
         };
         self.advance(&outcome);
         Ok(RoundResult {
+            are_commitments_added: false,
             outcome,
             sum,
             members: None,

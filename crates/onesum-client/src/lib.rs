@@ -103,6 +103,8 @@ mod check_in;
 #[cfg(feature = "network")]
 mod client;
 #[cfg(feature = "network")]
+mod commitments;
+#[cfg(feature = "network")]
 mod confirmation;
 #[cfg(feature = "network")]
 mod fetch;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use onesum_protocol::{
     AbortReason, Certificate, Document, EpochChain, EpochError, InclusionProof, MemberList,
     MemberSet, ModelDigest, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Task, Trust,
-    VerificationError, VerifiedOutcome, VerifiedSum,
+    VerificationError, VerifiedOutcome, VerifiedSum, Version,
 };
 
 use crate::ClientError;
@@ -37,6 +37,9 @@ pub struct RoundResult {
     pub sum: Option<VerifiedSum>,
     /// The member list, after a full audit.
     pub members: Option<MemberList>,
+    /// Whether the members' commitments were added, and are what the sum opens. Without that, the check
+    /// relies on the replicas' sums of them. Only an audit adds them, and only until they expire.
+    pub are_commitments_added: bool,
     /// Whether a receipt was given and is proven to be in the member list. With a receipt, this is
     /// false only after an abort for lost storage.
     pub is_receipt_included: bool,
@@ -126,6 +129,10 @@ impl ResultFiles {
             }
         }
         Ok(RoundResult {
+            // The entries of earlier versions contain their commitments.
+            are_commitments_added: sum.is_some()
+                && members.is_some()
+                && outcome.outcome().version != Version::V3,
             outcome,
             sum,
             members,

@@ -280,6 +280,9 @@ fn run_aggregator(
     measure("add 8 bodies", RUN_COUNT, || {
         parallel::write_next_checkpoint(round, Some(&previous), &copies, &mut checkpoint)
     })?;
+    measure("checksum of a checkpoint", RUN_COUNT, || {
+        onesum_crypto::BodyChecksum::from_checkpoint(round, &checkpoint).ok_or("invalid checkpoint")
+    })?;
 
     let mut member = (MaskedSum::new(round), releases, row_sums);
     member.0.add_bodies(&[&upload.body])?;

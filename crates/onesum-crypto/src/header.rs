@@ -54,6 +54,11 @@ impl Header {
         .concat()
     }
 
+    /// Whether `commitments` are the encoded row commitments that the header names.
+    pub fn matches_commitments(&self, commitments: &[u8]) -> bool {
+        compute_commitments_digest(commitments) == self.commitments_digest
+    }
+
     /// Returns the digest that the device's entry signs. It covers the [`UploadId`].
     pub fn compute_digest(&self) -> [u8; 32] {
         derive_digest("onesum v3 header", &[&self.id.digest, &self.to_bytes()])

@@ -6,7 +6,7 @@ use crate::errors::Rejection;
 use crate::group::{
     AddendTable, Addends, IDENTITY, Kernel, Point, add_tables, decode_points, encode_points,
 };
-use crate::header::{Header, compute_commitments_digest};
+use crate::header::Header;
 use crate::keystream::derive_digest;
 use crate::layout::Layout;
 
@@ -44,9 +44,7 @@ impl RowSums {
 
     /// Adds the [`crate::Proof::row_commitments`] of `header`, without verifying their proof.
     pub fn add_member(&mut self, header: &Header, commitments: &[u8]) -> Result<(), Rejection> {
-        if commitments.len() != 32 * self.0.len()
-            || compute_commitments_digest(commitments) != header.commitments_digest
-        {
+        if commitments.len() != 32 * self.0.len() || !header.matches_commitments(commitments) {
             return Err(Rejection::Damaged);
         }
         let table = AddendTable::decode(Kernel::get_current(), commitments.as_chunks().0);

@@ -167,6 +167,11 @@ pub fn build_members_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/members")
 }
 
+/// `GET` returns one [page](crate::Round::list_commitment_pages) of the members' commitments.
+pub fn build_commitments_path(round: RoundNumber, page_index: u32) -> String {
+    format!("/rounds/{round}/commitments/{page_index}")
+}
+
 /// `GET` returns a member's [`InclusionProof`](crate::InclusionProof).
 pub fn build_proof_path(round: RoundNumber, device_id: DeviceId) -> String {
     format!("/rounds/{round}/members/{device_id}")

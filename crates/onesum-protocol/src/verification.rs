@@ -2,8 +2,9 @@
 //!
 //! A device runs [`VerifiedOutcome::new`], [`verify_sum`](VerifiedOutcome::verify_sum) or a
 //! [sample of rows](crate::RowIndex), and [`verify_inclusion`](VerifiedOutcome::verify_inclusion). An
-//! auditor also runs [`audit_members`](VerifiedOutcome::audit_members), and so does not rely on the
-//! enclave for the validity of the entries.
+//! auditor also runs [`audit_members`](VerifiedOutcome::audit_members) and
+//! [`audit_commitments`](VerifiedOutcome::audit_commitments), and so does not rely on the enclave for
+//! the validity of the entries or for the sums of their commitments.
 
 use onesum_crypto::v1::OpeningError;
 use onesum_crypto::v2::ResultError;
@@ -311,6 +312,12 @@ pub enum VerificationError {
     MemberListMismatch,
     #[error("the member list's {0}")]
     InvalidEntry(#[from] InvalidEntry),
+    #[error("the commitment list is not the one that the members signed")]
+    CommitmentListMismatch,
+    #[error(
+        "the service does not provide the members' commitments, although they have not expired and no upgrade or recovery explains that: {0}"
+    )]
+    CommitmentsMissing(String),
     #[error("the members' commitments do not add up to the certified commitment sum")]
     CommitmentSumMismatch,
     #[error(

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{Bundle, Client, ClientError};
+use onesum_client::{Client, ClientError, ResultFiles};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{DeviceId, MemberList, Round, RoundNumber, Task, VerifiedOutcome};
 
@@ -90,20 +90,23 @@ pub(crate) async fn audit_round(
     outcome: &VerifiedOutcome,
     shard: Shard,
 ) -> Result<Audit, SimulationError> {
-    let (bundle, cohort) = (client.download_bundle(outcome).await?, cohort.clone());
-    let refusals = client.fetch_refusals(bundle.round).await?;
+    // The simulator knows the updates, so it compares the sum with them and needs no commitments.
+    let (files, cohort) = (client.download_files(outcome).await?, cohort.clone());
+    let round = outcome.outcome().round();
+    let refusals = client.fetch_refusals(round).await?;
     workers
-        .run(move || audit_bundle(&cohort, bundle, &refusals, shard))
+        .run(move || audit_bundle(&cohort, round, files, &refusals, shard))
         .await
 }
 
 fn audit_bundle(
     cohort: &Cohort,
-    bundle: Bundle,
+    round: RoundNumber,
+    mut files: ResultFiles,
     refusals: &[RefusedUpload],
     shard: Shard,
 ) -> Result<Audit, SimulationError> {
-    let (fleet, round, mut files) = (&cohort.fleet, bundle.round, bundle.files);
+    let fleet = &cohort.fleet;
     // Validating every entry is most of the audit, so one shard does it for all. The merge checks
     // that they saw the same outcome.
     let unaudited_list = files.members.take_if(|_| !shard.is_first());

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use onesum_protocol::{Digest, ModelDigest, Outcome, ROUNDS_PER_RECOVERY, RoundNumber, Task};
+use onesum_protocol::{
+    Digest, ModelDigest, Outcome, ROUNDS_PER_RECOVERY, RoundNumber, Task, compute_commitment_expiry,
+};
 use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, Holders,
 };
@@ -15,6 +17,8 @@ pub const CHECKPOINTS: &str = "checkpoints";
 pub const BATCHES: &str = "batches";
 /// Sums, member lists and published models, kept for `retained_rounds`.
 pub const RESULTS: &str = "results";
+/// The pages of the members' commitments. They expire with their round's results, or earlier.
+pub const COMMITMENTS: &str = "commitments";
 /// The latest certified state of the replicas' log. Its chain verifies every certificate.
 pub const LOG_STATES: &str = "log-states";
 /// The latest record of each created task. Only the first task has this directory.
@@ -27,7 +31,7 @@ pub const OUTCOMES: &str = "outcomes";
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
 pub(crate) const OUTCOME_GROUP_SIZE: u64 = 1_000;
 
-/// Names the directory of `round` under [`CHECKPOINTS`], [`BATCHES`] or [`RESULTS`].
+/// Names the directory of `round` under [`CHECKPOINTS`], [`BATCHES`], [`RESULTS`] or [`COMMITMENTS`].
 pub fn build_round_directory(kind: &str, round: RoundNumber) -> String {
     format!("{kind}/{round}")
 }
@@ -147,6 +151,18 @@ pub fn build_model_directory(round: RoundNumber, digest: ModelDigest) -> String 
     format!("{round_directory}/model-{:.56}", digest.to_string())
 }
 
+/// Names the directory of one page of the commitments of `round`.
+pub fn build_commitment_directory(round: RoundNumber, page_index: u32) -> String {
+    let round_directory = build_round_directory(COMMITMENTS, round);
+    format!("{round_directory}/{page_index}")
+}
+
+/// Whether `name` is a page of commitments that has expired with an outcome before `pending_round`.
+pub fn is_expired_commitment_page(name: &BlobName, pending_round: RoundNumber) -> bool {
+    name.directory.starts_with(COMMITMENTS)
+        && parse_round(name).is_some_and(|round| compute_commitment_expiry(round) < pending_round)
+}
+
 /// Names the directory of one group of consecutive rounds' certificates.
 pub fn build_outcome_group_directory(group_index: u64) -> String {
     format!("{OUTCOMES}/{group_index}")
@@ -186,7 +202,7 @@ pub async fn list_archive_directories(
 ) -> Result<Vec<String>, BlobError> {
     let (groups, mut directories) = (
         list_outcome_groups(task, pending_round),
-        vec![RESULTS.into()],
+        vec![RESULTS.into(), COMMITMENTS.into()],
     );
     for index in 0..groups.len() {
         directories.extend(list_group_directories(blobs, &groups[index..]).await?);
@@ -213,8 +229,14 @@ pub async fn list_group_directories(
     Ok(directories)
 }
 
+/// Whether `name` is under [`RESULTS`] or [`COMMITMENTS`].
+pub fn can_expire(name: &BlobName) -> bool {
+    name.directory.starts_with(RESULTS) || name.directory.starts_with(COMMITMENTS)
+}
+
 /// A store that cannot delete still lists the results that the others have deleted.
 pub fn needs_repair(head: &Head, name: &BlobName) -> bool {
-    !name.directory.starts_with(RESULTS)
-        || parse_round(name).is_none_or(|round| !head.retention.is_expired(round))
+    let is_expired = parse_round(name).is_some_and(|round| head.retention.is_expired(round))
+        || is_expired_commitment_page(name, head.pending_round());
+    !(can_expire(name) && is_expired)
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{Certificate, Digest, Document, Outcome, RoundNumber, Task};
-use onesum_state::blobs::{LOG_STATES, OUTCOMES, RESULTS, list_result_names, parse_round};
+use onesum_state::blobs::{LOG_STATES, OUTCOMES, can_expire, list_result_names, parse_round};
 use onesum_state::catalogue::is_record_superseded;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
@@ -60,7 +60,7 @@ pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
     source: &BlobStore,
     destination: &BlobStore,
     names: BTreeSet<BlobName>,
-    has_expired: impl Fn(RoundNumber) -> F,
+    has_expired: impl Fn(BlobName) -> F,
 ) -> Result<Contents> {
     let copy_blob = async |name: BlobName| {
         // After any error, including that of a bad sector, the copy is written again.
@@ -76,11 +76,7 @@ pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
     let mut copies = (futures::stream::iter(names).map(copy_blob)).buffered(CONCURRENT_COPY_COUNT);
     let (mut contents, mut error_count) = (Contents::default(), 0);
     while let Some((name, copy)) = copies.try_next().await? {
-        if copy.is_err()
-            && name.directory.starts_with(RESULTS)
-            && let Some(round) = parse_round(&name)
-            && has_expired(round).await?
-        {
+        if copy.is_err() && can_expire(&name) && has_expired(name.clone()).await? {
             continue;
         }
         let (content, is_copied) = match copy {

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use onesum_fs::{create_durable_directory, ignore_not_found, replace_file};
 use onesum_protocol::{Task, v1};
-use onesum_state::blobs::{CATALOGUE, OUTCOMES, RESULTS, build_outcome_group_directory};
+use onesum_state::blobs::{
+    CATALOGUE, COMMITMENTS, OUTCOMES, RESULTS, build_outcome_group_directory,
+};
 use onesum_state::catalogue::TaskRecord;
 use onesum_state::ledger::build_task_prefix;
 use onesum_storage::{BlobName, BlobStore};
@@ -87,9 +89,16 @@ impl BackupDirectory {
             .map_err(|error| self.describe_error(error))
     }
 
+    /// Lists the results and the pages of commitments.
+    pub async fn list_expiring_blobs(&self) -> Result<Vec<BlobName>> {
+        let mut names = self.blobs.list(RESULTS).await?;
+        names.extend(self.blobs.list(COMMITMENTS).await?);
+        Ok(names)
+    }
+
     /// Lists the blobs that have a file. An interrupted backup leaves more than its manifest names.
     pub async fn list_blobs(&self) -> Result<BTreeSet<BlobName>> {
-        let mut names = BTreeSet::from_iter(self.blobs.list(RESULTS).await?);
+        let mut names = BTreeSet::from_iter(self.list_expiring_blobs().await?);
         names.extend(self.blobs.list(CATALOGUE).await?);
         let groups = ignore_not_found(fs::read_dir(self.path.join(BLOB_DIRECTORY).join(OUTCOMES)));
         let groups = groups.map_err(|error| self.describe_error(error))?;

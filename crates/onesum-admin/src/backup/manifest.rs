@@ -8,7 +8,7 @@ use onesum_protocol::{
     Certificate, DecodeError, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
 };
 use onesum_quorum::CertifiedState;
-use onesum_state::blobs::{RESULTS, parse_round};
+use onesum_state::blobs::{can_expire, is_expired_commitment_page, parse_round};
 use onesum_state::ledger::{CommandHistory, Decisions, Head};
 use onesum_storage::{BlobName, ClusterMap};
 
@@ -149,10 +149,11 @@ impl BackupManifest {
         }
     }
 
-    /// Whether `name` is a result that has passed `retained_rounds`.
+    /// Whether `name` is a result that has passed `retained_rounds`, or an expired page of commitments.
     pub fn is_expired(&self, name: &BlobName) -> bool {
-        name.directory.starts_with(RESULTS)
-            && parse_round(name).is_some_and(|round| self.retention.is_expired(round))
+        can_expire(name)
+            && (parse_round(name).is_some_and(|round| self.retention.is_expired(round))
+                || is_expired_commitment_page(name, self.pending_round))
     }
 
     /// Names the records that would be lost if this manifest replaced `previous`.

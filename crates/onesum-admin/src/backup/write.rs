@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use onesum_protocol::Document;
-use onesum_state::blobs::{RESULTS, SCHEMAS, build_outcome_directory, list_archive_directories};
+use onesum_state::blobs::{
+    COMMITMENTS, SCHEMAS, build_outcome_directory, list_archive_directories, needs_repair,
+};
 use onesum_state::catalogue::{archive_record, list_missing_schemas, read_records};
 use onesum_state::ledger::{Decisions, read_decisions};
 use onesum_state::recovery::record_log_state;
@@ -79,7 +81,7 @@ impl VerifiedLedger<'_> {
             return Ok(());
         };
         let manifest = (self.build_manifest(backup, &self.fetch_certified_head().await?)).await?;
-        let mut names = backup.blobs.list(RESULTS).await?;
+        let mut names = backup.list_expiring_blobs().await?;
         names.retain(|name| manifest.is_expired(name));
         for name in &names {
             backup.blobs.delete(name).await?;
@@ -135,7 +137,7 @@ impl VerifiedLedger<'_> {
                 names.extend(blobs.list_every_store(&directory).await?);
             }
         }
-        let has_expired = async |round| Ok(self.read_head().await?.retention.is_expired(round));
+        let has_expired = async |name| Ok(!needs_repair(&self.read_head().await?, &name));
         let contents = copy_blobs(blobs, &backup.blobs, names, has_expired).await?;
 
         // A running aggregator may have deleted the results that expired during the copy.
@@ -153,9 +155,11 @@ impl VerifiedLedger<'_> {
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
         backup.write_manifest(&manifest)?;
 
-        for name in backup.blobs.list(RESULTS).await? {
+        for name in backup.list_expiring_blobs().await? {
             match retention {
                 _ if !manifest.is_expired(&name) => {}
+                // A round's pages are up to fifteen times as large as its results.
+                _ if name.directory.starts_with(COMMITMENTS) => backup.blobs.delete(&name).await?,
                 ResultRetention::RetainedRounds => backup.blobs.delete(&name).await?,
                 ResultRetention::All if backup.blobs.get(&name).await.is_err() => {
                     report.damaged_files.push(name)

@@ -1,6 +1,6 @@
 //! Keeps devices out of an open round that cannot be published, because the stores have lost a checkpoint or a batch file.
 //!
-//! The node takes no upload meanwhile. A process that still runs [writes its checkpoint
+//! No node takes an upload meanwhile. A process that still runs [writes its checkpoint
 //! again](super::running_sum::RunningSum::keep_checkpoint). Otherwise the round closes, and its abort still
 //! waits for the operator.
 //!
@@ -55,6 +55,7 @@ impl CheckpointMonitor {
         let mut absent_since = None;
         loop {
             let head = self.view.wait_for(|_| true).await;
+            self.health.apply_notice(&head);
             let is_known_intact = self.health.find_result(&head) == Some(true);
             if (!is_known_intact || head.is_led_by(self.process))
                 && let Err(error) = self.check_round(&head, &mut absent_since).await
@@ -65,10 +66,10 @@ impl CheckpointMonitor {
                 Some(true) => CHECK_INTERVAL,
                 _ => RECHECK_INTERVAL,
             };
-            let map_change = self
-                .view
-                .wait_for(|later| later.map.version != head.map.version);
-            let _ = timeout(interval, map_change).await;
+            let change = self.view.wait_for(|later| {
+                (later.map.version, later.loss_notice) != (head.map.version, head.loss_notice)
+            });
+            let _ = timeout(interval, change).await;
         }
     }
 
@@ -103,12 +104,7 @@ impl CheckpointMonitor {
                         losses.push(loss);
                     }
                 }
-                None => drop(
-                    self.health
-                        .suspect_round
-                        .lock()
-                        .take_if(|one| *one == round),
-                ),
+                None => self.health.clear_loss(round),
             }
         }
         *self.health.last_check.lock() = Some((Arc::clone(&head.map.value), losses.is_empty()));
@@ -117,6 +113,10 @@ impl CheckpointMonitor {
         let (Some(head), Some((location, _))) = (current, losses.pop()) else {
             return Ok(());
         };
+        (self
+            .health
+            .announce_loss(&*self.ledger, &head, round, &location.name))
+        .await?;
         let (location, since) = absent_since.get_or_insert((location, Instant::now()));
         if since.elapsed() >= self.choose_close_delay(&head, min_delay)? {
             let close = head.build_close(head.open_round().next(), build_clock_after_close(&head));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_crypto::SumError;
+use onesum_crypto::{BodyChecksum, SumError};
 use onesum_protocol::Entry;
 use onesum_protocol::api::RefusedUpload;
 use onesum_quorum::Exclusion;
@@ -22,6 +22,7 @@ use super::queue::{CommitQueue, Decision, QueuedUpload, Reply};
 use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
 use super::selector::{Commit, Selector};
 use crate::batches::encode_batch_file;
+use crate::checkpoint_health::CheckpointHealth;
 use crate::error::{AggregatorError, Result};
 use crate::metrics::Metrics;
 
@@ -42,6 +43,7 @@ pub(super) struct Persister<'a> {
     pub appender: Appender<'a>,
     pub pacing: &'a Pacing,
     pub queue: &'a CommitQueue,
+    pub checkpoint_health: &'a CheckpointHealth,
     pub metrics: &'a Metrics,
 }
 
@@ -75,6 +77,14 @@ impl Persister<'_> {
     /// Takes those uploads out of `commit` that need no further one.
     async fn persist_commit(&mut self, commit: &mut Commit) -> Result<Option<AppendedBatch>> {
         let _timer = self.appender.progress.start_timer(Stage::Persist);
+        // These uploads began before the loss. A later notice fails the append, through the repair fence.
+        if (self.appender.view.head()).is_some_and(|head| {
+            self.checkpoint_health.has_loss(&head)
+                && head.open_round() == commit.log.round()
+                && commit.log.count_members() > 0
+        }) {
+            self.remove_uploads(commit, |_| true, drop);
+        }
         let entries = Vec::from_iter(commit.list_uploads().map(|upload| upload.pending.entry));
         let started_at = Instant::now();
         let (entry_count, sum) = (entries.len(), self.store_sum(commit, &entries).await?);
@@ -187,6 +197,10 @@ impl Persister<'_> {
         let addition = (self.running_sum).add_uploads(&commit.round, &mut commit.certified);
         let buffer = match addition.await {
             Ok(buffer) => buffer,
+            // Every operand has been checked, so one of them has changed in memory.
+            Err(AggregatorError::Sum(SumError::Encoding(_) | SumError::Round)) => {
+                return self.drop_damaged_operands(commit).await.map(|()| None);
+            }
             Err(error) => {
                 if let AggregatorError::Sum(SumError::Read { body_index, .. }) = error {
                     let device_id = entries[body_index].device_id();
@@ -201,15 +215,34 @@ impl Persister<'_> {
             return Ok(None);
         }
         let batches = commit.certified.iter().map(|certified| &certified.batch);
-        let batch_file = encode_batch_file(batches);
-        self.store_blobs(&commit.log, buffer, batch_file).await
+        let prefixes = commit.list_uploads().map(|upload| &upload.content.prefix);
+        let batch_file = encode_batch_file(batches, prefixes);
+        match self.store_blobs(&commit.log, buffer, batch_file).await? {
+            Some(sum) if !sum.matches_checksum(&commit.round).await => {
+                self.running_sum.discard_checkpoint(sum);
+                self.drop_damaged_operands(commit).await.map(|()| None)
+            }
+            sum => Ok(sum),
+        }
+    }
+
+    /// Any body, checksum or the committed sum may have the flipped bit. So the devices of `commit` upload
+    /// again, and the sum comes from the stores. If that read fails, the next commit finds the bit again.
+    async fn drop_damaged_operands(&mut self, commit: &mut Commit) -> Result<()> {
+        let error = AggregatorError::ChecksumMismatch(commit.round.number());
+        tracing::error!(%error, "dropped the uploads of a commit");
+        self.remove_uploads(commit, |_| true, drop);
+        match self.running_sum.reload_checkpoint(&commit.round).await {
+            Ok(()) => Ok(()),
+            Err(error) => self.appender.back_off("add", error).await,
+        }
     }
 
     /// Returns `None` if the round closed before the stores took both blobs.
     async fn store_blobs(
         &mut self,
         log: &RoundLog,
-        buffer: Arc<BlobBuffer>,
+        buffer: (Arc<BlobBuffer>, BodyChecksum),
         batch_file: Bytes,
     ) -> Result<Option<StoredSum>> {
         while self.appender.view.is_round_open(log.round()) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use onesum_crypto::StagedBody;
+use onesum_crypto::{BodyChecksum, StagedBody};
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{DeviceId, Entry, RoundNumber, UploadPrefix};
 use onesum_quorum::StoredBatch;
@@ -38,6 +38,8 @@ pub(crate) enum UploadFailure {
 pub(crate) struct ValidatedUpload {
     pub prefix: UploadPrefix,
     pub body: Box<dyn StagedBody + Send>,
+    /// That of the body at its validation.
+    pub checksum: BodyChecksum,
 }
 
 /// A complete upload with what is known of it.

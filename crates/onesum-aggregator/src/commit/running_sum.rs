@@ -2,14 +2,15 @@
 //!
 //! Invariant: `committed` is the sum of exactly the bodies in this process's batches in the log.
 //! The sum with a further batch is written to another buffer, so a void batch leaves nothing to undo.
+//! Memory can flip a bit, so a sum is appended only if it has the checksum of its bodies at their validation.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_crypto::MaskedSum;
 use onesum_crypto::parallel::write_next_checkpoint;
+use onesum_crypto::{BodyChecksum, MaskedSum};
 use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{build_batch_directory, build_checkpoint_directory};
@@ -39,15 +40,28 @@ pub(super) struct StoredSum {
 struct WrittenSum {
     written: WrittenCheckpoint,
     buffer: Arc<BlobBuffer>,
+    /// What `buffer` must have.
+    checksum: BodyChecksum,
 }
 
 impl StoredSum {
+    /// Whether the sum has the checksum of its bodies. The check follows the write, so it also finds a
+    /// flip that entered the checkpoint's digest.
+    pub async fn matches_checksum(&self, round: &Round) -> bool {
+        compute_checksum(round, self.sum.buffer.share_bytes()).await == Some(self.sum.checksum)
+    }
+
     fn list_blobs(&self) -> [(&WrittenCheckpoint, Bytes); 2] {
         [
             (&self.sum.written, self.sum.buffer.share_bytes()),
             (&self.batches.0, self.batches.1.clone()),
         ]
     }
+}
+
+async fn compute_checksum(round: &Round, checkpoint: Bytes) -> Option<BodyChecksum> {
+    let parameters = round.to_parameters();
+    run_blocking(move || BodyChecksum::from_checkpoint(&parameters, &checkpoint)).await
 }
 
 /// A checkpoint that its process no longer reads. It stays in the stores if this is dropped.
@@ -93,13 +107,19 @@ impl RunningSum {
         }
     }
 
-    /// Returns the encoding of the committed sum plus the bodies of `batches`, which it leaves as they are.
+    /// Returns the encoding of the committed sum plus the bodies of `batches`, and the checksum that it must
+    /// have. It leaves `batches` as they are.
     pub async fn add_uploads(
         &mut self,
         round: &Round,
         batches: &mut Vec<CertifiedUploads>,
-    ) -> Result<Arc<BlobBuffer>> {
+    ) -> Result<(Arc<BlobBuffer>, BodyChecksum)> {
         self.enter_round(round.number());
+        let mut checksum =
+            (self.committed.as_ref()).map_or_else(BodyChecksum::default, |sum| sum.checksum);
+        for upload in batches.iter().flat_map(|batch| &batch.uploads) {
+            checksum.add_checksum(round.task().layout(), &upload.content.checksum);
+        }
         let sum_size = MaskedSum::get_checkpoint_size(round.task().layout());
         let mut checkpoint = self
             .take_buffer(sum_size)
@@ -114,7 +134,21 @@ impl RunningSum {
         });
         let result;
         (result, *batches) = addition.await;
-        Ok(result?)
+        Ok((result?, checksum))
+    }
+
+    /// Replaces the committed sum of `round` with its checkpoint, whose digest the stores check.
+    pub async fn reload_checkpoint(&mut self, round: &Round) -> Result<()> {
+        let Some(sum) = &mut self.committed else {
+            return Ok(());
+        };
+        let content = self.store.get(&sum.written.location).await?;
+        let mut buffer = BlobBuffer::new(content.len()).map_err(AggregatorError::Staging)?;
+        buffer.copy_from_slice(&content);
+        let checksum = compute_checksum(round, content).await;
+        sum.checksum = checksum.ok_or(AggregatorError::ChecksumMismatch(round.number()))?;
+        sum.buffer = Arc::new(buffer);
+        Ok(())
     }
 
     /// Writes a sum and its `batch_file` to the blob stores, under names that have never been deleted.
@@ -122,7 +156,7 @@ impl RunningSum {
     /// A retry reuses the names. Otherwise an outage of a majority would fill the remaining store.
     pub async fn store_blobs(
         &mut self,
-        buffer: Arc<BlobBuffer>,
+        (buffer, checksum): (Arc<BlobBuffer>, BodyChecksum),
         batch_file: Bytes,
     ) -> Result<StoredSum> {
         let (attempt, write_started_at) = (self.attempt_count + 1, Instant::now());
@@ -146,7 +180,11 @@ impl RunningSum {
                 digest: Digest(written_batches.location.name.digest),
                 holder_ids: written_batches.location.holders.0,
             },
-            sum: WrittenSum { written, buffer },
+            sum: WrittenSum {
+                written,
+                buffer,
+                checksum,
+            },
             batches: (written_batches, batch_file),
             write_started_at,
         })

@@ -5,6 +5,7 @@
 //! | `seal` | the close | Stores the final watermark at a quorum. |
 //! | `add` | the close | Adds the checkpoints. |
 //! | `store members` | `seal` | Encodes and stores the member list. |
+//! | `store commitments` | `seal` | Stores the pages of commitments that the leader has not. |
 //! | `release` | `seal`, `add` | Has the replicas decide the member set, and release their sums. |
 //! | `unmask` | `release` | Tries pairs of those sums, until the result opens the members' commitments. |
 //! | `store sum` | `unmask` | Stores the result. |
@@ -34,6 +35,7 @@ use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::batches::BatchStore;
 use crate::commit::{Coverage, Watermarks};
+use crate::commitment_pages::PageStore;
 use crate::error::{AggregatorError, Result};
 use crate::results::{Archive, store_refusals};
 
@@ -49,6 +51,7 @@ pub(crate) struct OutcomeBuilder {
     pub checkpoint_loss: CheckpointLoss,
     pub quorum: Quorum,
     pub batches: Arc<BatchStore>,
+    pub pages: PageStore,
     pub view: Arc<LedgerView>,
     pub announcements: Arc<Announcements>,
     pub watermarks: Arc<Watermarks>,
@@ -125,7 +128,7 @@ impl OutcomeBuilder {
         if log.count_members() < round.task().parameters().min_member_count {
             return Ok(build_abort(AbortReason::TooFewMembers));
         }
-        match self.publish_sum(round, log, addition).await {
+        match self.publish_sum_and_pages(round, log, addition).await {
             Err(AggregatorError::State(StateError::Quorum(QuorumError::OtherRelease))) => {
                 Ok(STORAGE_LOST)
             }
@@ -156,6 +159,26 @@ impl OutcomeBuilder {
             Ok(Coverage::RoundFinished) => Err(StateError::RoundNotLoaded(log.round()).into()),
             Err(_) => Err(AggregatorError::WatermarkTimeout(log.round())),
         }
+    }
+
+    /// Like [`Self::publish_sum`]. Only a published round waits for its pages of commitments.
+    async fn publish_sum_and_pages(
+        &self,
+        round: &Round,
+        log: &RoundLog,
+        addition: impl Future<Output = Result<MaskedSum>>,
+    ) -> Result<Verdict> {
+        let pages = self.pages.store_pages(round, log, log.count_members());
+        let pages = run_stage("store commitments", pages).boxed();
+        let (verdict, pages) =
+            match select(pin!(self.publish_sum(round, log, addition)), pages).await {
+                Either::Left((verdict, pages)) => (verdict?, pages),
+                Either::Right((result, verdict)) => (verdict.await?, ready(result).boxed()),
+            };
+        if verdict.abort_reason().is_none() {
+            pages.await?;
+        }
+        Ok(verdict)
     }
 
     /// Returns the verdict that publishes the result of `addition`.

@@ -144,6 +144,9 @@ pub(super) struct RoundPath(pub RoundNumber);
 /// The `{round}` and `{device_id}` of a path.
 pub(super) struct DevicePath(pub RoundNumber, pub DeviceId);
 
+/// The `{round}` and `{page_index}` of a path.
+pub(super) struct PagePath(pub RoundNumber, pub u32);
+
 /// The `{round}` and `{digest}` of a path.
 pub(super) struct ModelPath(pub RoundNumber, pub ModelDigest);
 
@@ -155,6 +158,21 @@ impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
             .await
             .map_err(reject_request)?;
         parse_round(&round).map(Self)
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for PagePath {
+    type Rejection = RequestError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
+        let (round, text) = parse_round_and_id::<String>(parts, state, "page index").await?;
+        // One spelling for each page keeps a cache from holding copies.
+        let page_index = (text
+            .parse()
+            .ok()
+            .filter(|index: &u32| index.to_string() == text))
+        .ok_or_else(|| reject_request("the page index in the path is not a decimal number"))?;
+        Ok(Self(round, page_index))
     }
 }
 

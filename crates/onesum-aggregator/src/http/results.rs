@@ -9,13 +9,13 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use onesum_protocol::Document;
 use onesum_protocol::api::MAX_WAIT_MS;
+use onesum_protocol::{Digest, Document};
 use onesum_transport::ConnectionHandle;
 use serde::Deserialize;
 
 use super::files::{IMMUTABLE, find_requested_range, serve_file};
-use super::reply::{DevicePath, NO_STORE, RoundPath, reject_request};
+use super::reply::{DevicePath, NO_STORE, PagePath, RoundPath, reject_request};
 use crate::request_error::RequestResult;
 use crate::results::{Downloads, MetricReader};
 
@@ -33,6 +33,10 @@ pub(super) fn build_routes(downloads: Arc<Downloads>, metrics: MetricReader) -> 
         .route(
             "/rounds/{round}/members/{device_id}",
             get(get_inclusion_proof),
+        )
+        .route(
+            "/rounds/{round}/commitments/{page_index}",
+            get(get_commitment_page),
         )
         .with_state(downloads)
         .route(
@@ -91,6 +95,18 @@ async fn get_members(
     let file = downloads.find_members(round).await?;
     let load = downloads.load_file(&file, connection.as_deref());
     serve_file(file.digest, load, &headers).await
+}
+
+async fn get_commitment_page(
+    State(downloads): State<Arc<Downloads>>,
+    PagePath(round, page_index): PagePath,
+    connection: Option<Extension<ConnectionHandle>>,
+    headers: HeaderMap,
+) -> RequestResult<Response> {
+    let name = downloads.find_commitment_page(round, page_index).await?;
+    let digest = Digest(name.digest);
+    let load = downloads.load_commitment_page(name, connection.as_deref());
+    serve_file(digest, load, &headers).await
 }
 
 async fn get_inclusion_proof(

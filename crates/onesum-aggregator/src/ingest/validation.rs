@@ -83,6 +83,10 @@ fn check_upload(
     let mut validator = prefix.create_validator();
     upload.read_parts(offset, |part| validator.update(part))?;
     let body = Box::new(MaskedUpdate { upload, offset });
-    let upload = ValidatedUpload { prefix, body };
+    let upload = ValidatedUpload {
+        prefix,
+        body,
+        checksum: validator.get_checksum(),
+    };
     Ok(validator.finalize().map(|()| upload).map_err(Into::into))
 }

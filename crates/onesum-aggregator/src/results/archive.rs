@@ -15,7 +15,8 @@ use onesum_protocol::{
 use onesum_quorum::SharedMembers;
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{
-    RESULTS, build_outcome_directory, build_result_name, build_round_directory,
+    RESULTS, build_commitment_directory, build_outcome_directory, build_result_name,
+    build_round_directory,
 };
 use onesum_state::certificates::find_latest_certificate;
 use onesum_state::ledger::{Head, LedgerTrust, LedgerView};
@@ -249,6 +250,30 @@ impl Archive {
                 .try_get_with::<_, AggregatorError>(digest, read_file())
                 .await?);
         }
+        self.load_old_file(digest, read_file).await
+    }
+
+    /// Returns the name of a page of commitments.
+    pub async fn find_commitment_page(&self, round: RoundNumber, index: u32) -> Result<BlobName> {
+        let directory = build_commitment_directory(round, index);
+        let mut listing = self.blobs.read_listing(&directory).await?;
+        listing.names.pop().ok_or(match listing.is_complete {
+            true => AggregatorError::CommitmentsLost(round),
+            false => AggregatorError::ListingIncomplete(directory),
+        })
+    }
+
+    /// A page takes the memory of an old round's file, so an audit displaces no recent sum.
+    pub async fn load_commitment_page(&self, name: &BlobName) -> Result<Bytes> {
+        let read_file = || async { Ok(self.blobs.get(name).await?) };
+        self.load_old_file(Digest(name.digest), read_file).await
+    }
+
+    async fn load_old_file<F: Future<Output = Result<Bytes>>>(
+        &self,
+        digest: Digest,
+        read_file: impl Fn() -> F,
+    ) -> Result<Bytes> {
         let load_file = || async {
             // The cache evicts lazily, and a file that it has yet to evict still holds a permit.
             self.old_files.run_pending_tasks().await;

@@ -6,9 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
+use onesum_protocol::{
+    DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome,
+    compute_commitment_expiry,
+};
 use onesum_runtime::unwrap_joined;
 use onesum_state::ledger::{Head, LedgerView};
+use onesum_storage::BlobName;
 use onesum_transport::ConnectionHandle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -161,6 +165,39 @@ impl Downloads {
                 .pin_file(round, bytes, connection.get_close_token()),
             None => bytes,
         })
+    }
+
+    /// Returns the name of a page of the commitments of a published round.
+    pub async fn find_commitment_page(
+        &self,
+        round: RoundNumber,
+        page_index: u32,
+    ) -> RequestResult<BlobName> {
+        let FinishedRound { head, verified } = self.find_sum(round).await?.finished;
+        if compute_commitment_expiry(round) < head.pending_round() {
+            let detail = format!("the commitments of round {round} have expired");
+            return Err(RequestError::new(ErrorCode::ResultExpired, detail));
+        }
+        let page_count = verified.outcome().to_release().map_or(0, |release| {
+            (release.members.count).div_ceil(verified.round().commitment_page_length())
+        });
+        if page_index >= page_count {
+            let detail = format!("round {round} has {page_count} pages of commitments");
+            return Err(RequestError::new(ErrorCode::NotFound, detail));
+        }
+        Ok(apply_storage_timeout(self.archive.find_commitment_page(round, page_index)).await??)
+    }
+
+    /// Reads the page `name` for a download on `connection`.
+    pub async fn load_commitment_page(
+        &self,
+        name: BlobName,
+        connection: Option<&ConnectionHandle>,
+    ) -> RequestResult<Bytes> {
+        start_long_response(connection)?;
+        let archive = Arc::clone(&self.archive);
+        let read = async move { archive.load_commitment_page(&name).await };
+        Ok(self.detached_reads.run_read(read).await??)
     }
 
     pub async fn prove_inclusion(

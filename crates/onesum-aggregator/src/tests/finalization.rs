@@ -82,6 +82,8 @@ async fn the_checkpoint_of_a_lost_node_survives_the_loss_of_each_store_in_turn()
         .directory;
     crash(node).await;
     let node = cluster.start_node().await;
+    // Otherwise the leader may read a batch file that these disks lose, and close the round.
+    wait_for_value(async || (cluster.count_blobs("commitments").await == 3).then_some(())).await;
     for index in 0..cluster.stores.len() {
         cluster.replace_disk(index).await;
         wait_for_value(async || (cluster.count_blobs(&directory).await >= 2).then_some(())).await;

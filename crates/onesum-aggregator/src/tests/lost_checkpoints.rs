@@ -6,7 +6,7 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_until_async;
 
 use super::batches::restart_replicas;
-use super::harness::{Cluster, crash};
+use super::harness::{Cluster, crash, is_append};
 use super::tasks::{connect_task, create_later_task, wait_for_task};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -113,10 +113,7 @@ async fn a_round_closes_once_restarted_replicas_need_a_lost_batch_file() {
     cluster.assert_next_round_publishes(&node).await;
 }
 
-/// Known issue: If every copy of a batch file is lost and no checkpoint is, only the leading aggregator notices. The others sign receipts for the lost round until it closes: for 5 s, or for a round's duration under the floor.
-/// Remedy: After the loss of stores in two zones, abort the open round.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: another node signed a receipt")]
 async fn no_node_signs_a_receipt_once_the_leader_has_missed_a_batch_file() {
     let cluster = Cluster::new(2);
     let leader = cluster.start_node().await;
@@ -127,7 +124,10 @@ async fn no_node_signs_a_receipt_once_the_leader_has_missed_a_batch_file() {
     });
     let follower = (cluster.start_node_on(cluster.open_dependencies(&faults))).await;
     cluster.fill_round(&follower, 1).await;
-    let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&follower).await, 1);
+    let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&follower).await, 2);
+    let append = faults.inject_once(Fault::BlockBefore, is_append);
+    let upload_in_flight = follower.spawn_upload(&late_phones[1]);
+    append.wait_until_triggered().await;
     for store in &cluster.stores {
         for name in store.list("batches").await.unwrap() {
             store.delete(&name).await.unwrap();
@@ -141,9 +141,14 @@ async fn no_node_signs_a_receipt_once_the_leader_has_missed_a_batch_file() {
         (leader.get("/readyz").await).is_err_and(|problem| problem.detail.contains("have lost"))
     })
     .await;
+    append.release().await;
+    assert!(
+        upload_in_flight.await.unwrap().is_err(),
+        "an upload in flight got a receipt"
+    );
     wait_until_async("the other node answers", async || {
         let problem = follower.upload(&late_phones[0]).await.err();
-        let problem = problem.expect("known issue: another node signed a receipt");
+        let problem = problem.expect("another node signed a receipt");
         problem.detail.contains("lost a checkpoint")
     })
     .await;

@@ -6,6 +6,7 @@ mod announcements;
 mod batches;
 mod cluster_map;
 mod collusion;
+mod commitments;
 mod commits;
 mod crash_points;
 mod deadline;

@@ -202,16 +202,12 @@ async fn commit_altered_body(bit_mask: u8) -> bool {
     is_checkpoint_exact(&cluster, &node, &phones).await
 }
 
-/// Known issue: A bit that flips in an aggregator's memory after an upload's validation enters its running sum, which
-/// aborts the round. It never gives a wrong sum.
-/// Remedy: Use ECC memory.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the checkpoint has the flipped bit")]
 async fn a_body_that_changes_in_memory_after_its_validation_is_not_added() {
     assert!(commit_altered_body(0).await);
     assert!(
         commit_altered_body(1).await,
-        "known issue: the checkpoint has the flipped bit"
+        "the checkpoint has the flipped bit"
     );
 }
 

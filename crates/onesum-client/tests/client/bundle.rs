@@ -34,6 +34,7 @@ impl Scenario {
 
     fn write(&self, round: &FinishedRound) -> Result<(), ClientError> {
         let bundle = Bundle {
+            commitments: None,
             round: round.outcome.round(),
             files: round.to_files(&self.fixture),
         };
@@ -218,6 +219,7 @@ fn an_aborted_round_replaces_an_older_bundle_and_admits_no_sum() {
         ..Default::default()
     };
     Bundle {
+        commitments: None,
         round: outcome.round(),
         files,
     }
@@ -312,6 +314,7 @@ fn a_path_through_a_missing_directory_replaces_no_other_files() {
     let (scenario, round) = (Scenario::new(), get_published_round());
     fs::write(scenario.get_path("notes.txt"), "keep").unwrap();
     let bundle = Bundle {
+        commitments: None,
         round: round.outcome.round(),
         files: round.to_files(&scenario.fixture),
     };

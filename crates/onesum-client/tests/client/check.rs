@@ -325,6 +325,7 @@ async fn a_wrong_sum_that_exceeds_the_size_of_a_valid_one_has_a_fraud_proof() {
         };
         let (bundle, path) = (
             Bundle {
+                commitments: None,
                 round: ROUND,
                 files,
             },

@@ -6,6 +6,7 @@ mod bundle;
 mod chain;
 mod check;
 mod clipping;
+mod commitments;
 mod dead_urls;
 mod device_file;
 mod epochs;

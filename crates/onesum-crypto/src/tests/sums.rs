@@ -92,6 +92,54 @@ fn a_body_that_changed_in_storage_does_not_match_its_header() {
     );
 }
 
+/// Returns a checkpoint of three bodies, which must have the sum of their checksums.
+fn build_checked_checkpoint(fixture: &Fixture) -> (Vec<u8>, BodyChecksum) {
+    let uploads = Vec::from_iter((0..3).map(|index| fixture.build_valid_upload(index)));
+    let mut expected = BodyChecksum::default();
+    for upload in &uploads {
+        let mut validator = BodyValidator::new(&upload.parse_proof()).unwrap();
+        (upload.body.chunks(1_000)).for_each(|chunk| validator.update(chunk));
+        expected.add_checksum(&fixture.layout, &validator.get_checksum());
+    }
+    let checkpoint = encode_checkpoint(&sum_bodies(&fixture.round, &uploads));
+    for backend in Backend::list_supported() {
+        let actual =
+            backend.run_scoped(|| BodyChecksum::from_checkpoint(&fixture.round, &checkpoint));
+        assert_eq!(actual, Some(expected), "{:?}", fixture.layout);
+    }
+    (checkpoint, expected)
+}
+
+#[test]
+fn the_checksums_of_bodies_add_up_at_every_degree() {
+    for (degree, value_bits) in Degree::ALL.into_iter().zip([8, 32, 32, 32]) {
+        let task = create_integer_task(30_001, value_bits, 40_000);
+        let layout = create_layout(&task, degree, true, None);
+        build_checked_checkpoint(&Fixture::with_layout(&layout, 4, value_bits));
+    }
+}
+
+#[test]
+fn any_flipped_bit_changes_the_checksum_of_a_checkpoint() {
+    let fixture = Fixture::new();
+    let (mut checkpoint, expected) = build_checked_checkpoint(&fixture);
+    let compute_checksum = |bytes: &[u8]| BodyChecksum::from_checkpoint(&fixture.round, bytes);
+    // The header and the first words, samples of the rest, and the end of the last syndrome.
+    let bit_count = 8 * checkpoint.len();
+    let samples = (0..1_000)
+        .chain((0..bit_count).step_by(9_973))
+        .chain(bit_count - 200..bit_count);
+    for bit_index in samples {
+        checkpoint[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert_ne!(
+            compute_checksum(&checkpoint),
+            Some(expected),
+            "bit {bit_index}"
+        );
+        checkpoint[bit_index / 8] ^= 1 << (bit_index % 8);
+    }
+}
+
 #[test]
 fn a_sum_refuses_other_rounds_and_excess_members() {
     let fixture = Fixture::with_layout(

@@ -141,6 +141,16 @@ impl Fixture {
         (batches, masked_sum)
     }
 
+    /// Returns the commitment list of `submissions`.
+    pub fn encode_commitments(&self, round: &Round, submissions: &[Submission]) -> Vec<u8> {
+        let records = (submissions.iter())
+            .flat_map(|one| self.parse_prefix(round, one).to_commitment_record());
+        crate::COMMITMENTS_HEADER
+            .into_iter()
+            .chain(records)
+            .collect()
+    }
+
     /// Adds the bodies of `submissions`, without any check.
     pub fn sum_submissions(&self, round: &Round, submissions: &[Submission]) -> MaskedSum {
         let bodies = Vec::from_iter(
@@ -158,7 +168,7 @@ impl Fixture {
     /// Returns the outcome and the result file that publish the sum of `submissions`.
     ///
     /// `members` holds their entries, and any number from [`Self::sign_cheap_entry`]. Those add nothing,
-    /// so the result passes a full audit, though no replica would certify it.
+    /// so the result passes an audit without commitments, though no replica would certify it.
     pub fn publish_sum(
         &self,
         round: &Round,

@@ -42,6 +42,7 @@ pub enum Step {
     MaskedSumDigest,
     List,
     Entries,
+    CommitmentList,
     CommitmentSum,
     AbortReason,
     ReceiptTask,

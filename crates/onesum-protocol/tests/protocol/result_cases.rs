@@ -4,7 +4,7 @@ use onesum_protocol::testing::{Fixture, derive_seed, sign_votes};
 use onesum_protocol::*;
 
 use crate::case::{Case, Hex, Step, alter};
-use crate::results::{Members, ResultInput};
+use crate::results::{CommitmentEdit, Members, ResultInput};
 use crate::scenario::*;
 
 pub fn build_cases() -> Vec<Case<ResultInput>> {
@@ -13,11 +13,53 @@ pub fn build_cases() -> Vec<Case<ResultInput>> {
         build_sum_cases,
         build_release_cases,
         build_list_cases,
+        build_commitment_cases,
         build_enrolment_cases,
         build_receipt_cases,
         build_lost_storage_cases,
     ];
     groups.into_iter().flat_map(|build| build()).collect()
+}
+
+fn build_commitment_cases() -> Vec<Case<ResultInput>> {
+    let (document, size) = (&PUBLISHED.commitments, ROUND.commitment_record_size());
+    let replace = |start, end, replacement: &[u8]| ResultInput {
+        members: Some(Members::Published),
+        commitments: Some(CommitmentEdit {
+            start,
+            end,
+            replacement: Hex(replacement.to_vec()),
+        }),
+        ..ResultInput::certify(PUBLISHED.outcome)
+    };
+    let flip_bit = |offset: usize| replace(offset, offset + 1, &[document[offset] ^ 2]);
+    let (first, second) = document[5..][..2 * size].split_at(size);
+    let (outcome, result) = publish_other_sum();
+    let other_sum = ResultInput {
+        outcome: ResultInput::certify(outcome).outcome,
+        result: Some(Hex(result)),
+        ..replace(0, 0, &[])
+    };
+    let reject = |name, input| Case::reject(name, Step::CommitmentList, input);
+    vec![
+        Case::accept("audit with the commitments", replace(0, 0, &[])),
+        reject(
+            "commitments without the first record",
+            replace(5, 5 + size, &[]),
+        ),
+        reject(
+            "commitments in another order",
+            replace(5, 5 + 2 * size, &[second, first].concat()),
+        ),
+        reject("commitments with another envelopes digest", flip_bit(5)),
+        reject("commitments with another header", flip_bit(5 + 32)),
+        reject("commitments with another point", flip_bit(5 + size - 32)),
+        Case::reject(
+            "certified sum of other updates",
+            Step::CommitmentSum,
+            other_sum,
+        ),
+    ]
 }
 
 fn build_outcome_cases() -> Vec<Case<ResultInput>> {

@@ -22,10 +22,21 @@ pub struct ResultInput {
     pub result: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub members: Option<Members>,
+    /// Changes the commitment list of [`PUBLISHED`], which is too long to repeat in each vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commitments: Option<CommitmentEdit>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inclusion_proof: Option<Hex>,
+}
+
+/// Replaces the bytes from `start` to `end`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CommitmentEdit {
+    pub start: usize,
+    pub end: usize,
+    pub replacement: Hex,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,6 +58,7 @@ impl ResultInput {
             previous_outcome: None,
             result: None,
             members: None,
+            commitments: None,
             receipt: None,
             inclusion_proof: None,
         }
@@ -102,6 +114,11 @@ impl Input for ResultInput {
             Some(Members::Inline(list)) => Some(outcome.audit_members(&list.0)?),
             None => None,
         };
+        if let Some((members, edit)) = members.as_ref().zip(self.commitments.as_ref()) {
+            let mut document = PUBLISHED.commitments.clone();
+            document.splice(edit.start..edit.end, edit.replacement.0.iter().copied());
+            outcome.audit_commitments(members, &document)?;
+        }
         let Some(receipt) = &self.receipt else {
             return Ok(());
         };
@@ -156,6 +173,7 @@ impl From<VerificationError> for Step {
             },
             MemberListMismatch => Self::List,
             InvalidEntry(_) => Self::Entries,
+            CommitmentListMismatch | CommitmentsMissing(_) => Self::CommitmentList,
             CommitmentSumMismatch => Self::CommitmentSum,
             FalseAbortReason(_) => Self::AbortReason,
             ReceiptForOtherRound { .. } => Self::ReceiptRound,
@@ -262,28 +280,43 @@ fn min_member_count_raises_the_floor() {
     }
 }
 
-/// Known issue: An audit cannot add up the members' commitments, since none is published. It trusts the replicas'
-/// totals, so replicas that collude with an aggregator can certify the sum of other updates.
-/// Remedy: Give the replicas separate hosts and administrators.
 #[test]
-#[should_panic(expected = "known issue: the audit accepts a sum that is not the members'")]
 fn an_audit_refuses_a_certified_sum_of_other_updates() {
     let members = &PUBLISHED.members;
     let audit = |outcome: Outcome, result: &[u8]| {
-        let outcome = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
-        let outcome = outcome.unwrap();
-        outcome.audit_members(&members.to_bytes())?;
-        outcome.verify_sum(result).map(|sum| sum.values().to_vec())
+        let outcome = verify_outcome(&FIXTURE, outcome);
+        outcome.verify_sum(result)?;
+        outcome.audit_commitments(
+            &outcome.audit_members(&members.to_bytes())?,
+            &PUBLISHED.commitments,
+        )
     };
-    let true_sum = audit(PUBLISHED.outcome, &PUBLISHED.result).unwrap();
-    let device_index = list_selected(&ROUND).next().unwrap();
-    let other_update = FIXTURE.prepare(&ROUND, device_index, &[1; crate::scenario::DIMENSION]);
-    let previous_digest = PUBLISHED.outcome.previous_digest;
-    let (outcome, result) = FIXTURE.publish_sum(&ROUND, previous_digest, members, &[other_update]);
-    if let Ok(sum) = audit(outcome, &result) {
-        assert_eq!(
-            sum, true_sum,
-            "known issue: the audit accepts a sum that is not the members'"
-        );
-    }
+    assert_eq!(audit(PUBLISHED.outcome, &PUBLISHED.result), Ok(()));
+    let (outcome, result) = publish_other_sum();
+    assert_eq!(
+        audit(outcome, &result),
+        Err(VerificationError::CommitmentSumMismatch)
+    );
+}
+
+#[test]
+fn only_a_later_recovery_or_a_new_binary_excuses_missing_commitments() {
+    let is_excused = |signer: &testing::Fixture, round: u64, latest: &testing::Fixture| {
+        abort_round(signer, round, Digest::default()).may_lack_commitments(&latest.trust.task)
+    };
+    let last = Some(&PUBLISHED.outcome);
+    assert!(!is_excused(&FIXTURE, 2, &FIXTURE));
+
+    let replaced = FIXTURE.change_roster(last, replace_first_replica);
+    assert!(!is_excused(&FIXTURE, 2, &replaced) && !is_excused(&replaced, 3, &replaced));
+
+    let upgraded =
+        FIXTURE.change_roster(last, |next| next.trust.measurements.push(Digest([1; 32])));
+    assert!(is_excused(&FIXTURE, 2, &upgraded));
+    assert!(is_excused(&upgraded, 2 + DESCRIPTOR_LOOKAHEAD, &upgraded));
+    assert!(!is_excused(&upgraded, 3 + DESCRIPTOR_LOOKAHEAD, &upgraded));
+
+    let recovered = FIXTURE.recover(last, 1);
+    assert!(is_excused(&FIXTURE, 2, &recovered));
+    assert!(!is_excused(&recovered, RECOVERED_ROUND.0, &recovered));
 }

@@ -40,6 +40,7 @@ pub static ABORTED: LazyLock<FinishedRound> = LazyLock::new(|| {
         members,
         outcome,
         result: Vec::new(),
+        commitments: Vec::new(),
     }
 });
 
@@ -76,6 +77,7 @@ pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
         members,
         outcome,
         result,
+        commitments: FIXTURE.encode_commitments(&ROUND, &submissions.concat()),
     }
 });
 
@@ -84,6 +86,15 @@ pub struct FinishedRound {
     pub outcome: Outcome,
     /// The result file, which is empty after an abort.
     pub result: Vec<u8>,
+    /// The commitment list, which is empty after an abort.
+    pub commitments: Vec<u8>,
+}
+
+/// Returns an outcome and a result with the members of [`PUBLISHED`], and the sum of another update.
+pub fn publish_other_sum() -> (Outcome, Vec<u8>) {
+    let other_update = FIXTURE.prepare(&ROUND, find_first_selected(), &[1; DIMENSION]);
+    let previous_digest = PUBLISHED.outcome.previous_digest;
+    FIXTURE.publish_sum(&ROUND, previous_digest, &PUBLISHED.members, &[other_update])
 }
 
 pub fn set_parameters(parameters: &mut TaskParameters) {

@@ -41,6 +41,7 @@ struct Vectors {
 fn the_files_are_current_and_each_case_fails_at_its_step() {
     let json = serde_json::to_string_pretty(&build_vectors()).unwrap() + "\n";
     synchronize_file("protocol-members.bin", &PUBLISHED.members.to_bytes());
+    synchronize_file("protocol-commitments.bin", &PUBLISHED.commitments);
     let stored = synchronize_file("protocol.json", json.as_bytes());
 
     let vectors: Vectors = serde_json::from_slice(&stored).unwrap();

@@ -4,7 +4,9 @@ use onesum_protocol::{Document, Trust};
 use onesum_storage::{BlobStore, CheckpointStore, Ledger};
 
 use super::storage::MAX_ATTEMPT_COUNT;
-use crate::blobs::{BATCHES, CHECKPOINTS, RESULTS, build_outcome_directory, needs_repair};
+use crate::blobs::{
+    BATCHES, CHECKPOINTS, COMMITMENTS, RESULTS, build_outcome_directory, can_expire, needs_repair,
+};
 use crate::certificates::find_latest_certificate;
 use crate::error::{Result, StateError};
 use crate::ledger::{Head, open_later_task};
@@ -52,8 +54,8 @@ pub async fn open_task(
 pub async fn archive_task(blobs: &BlobStore, head: &Head, record: &TaskRecord) -> Result<()> {
     archive_last_outcomes(blobs, head, record).await?;
     let store = CheckpointStore::new(blobs.stores().clone());
-    for directory in [CHECKPOINTS, BATCHES, RESULTS] {
-        let is_obsolete = |name: &_| directory != RESULTS || !needs_repair(head, name);
+    for directory in [CHECKPOINTS, BATCHES, RESULTS, COMMITMENTS] {
+        let is_obsolete = |name: &_| !can_expire(name) || !needs_repair(head, name);
         if let Err(error) = store.delete_where(directory, is_obsolete).await {
             tracing::debug!(%error, directory, "a store keeps blobs of an ended task");
         }

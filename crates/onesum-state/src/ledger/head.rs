@@ -79,6 +79,8 @@ pub struct Head {
     pub revocation_fence: Option<Version>,
     /// No later batch has a certificate from before this version.
     pub repair_fence: Option<Version>,
+    /// A node takes uploads only once it has found the open round's blobs after this version.
+    pub loss_notice: Option<Version>,
     /// `None` until a command writes it. See [`Self::get_lineage`].
     pub lineage: Option<Versioned<Lineage>>,
     /// Evidence that the replicas were rolled back. It halts the epoch.
@@ -190,6 +192,7 @@ impl Head {
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocation_fence: find(keys::REVOCATION_FENCE).map(|record| record.version),
             repair_fence: find(keys::REPAIR_FENCE).map(|record| record.version),
+            loss_notice: find(keys::LOSS_NOTICE).map(|record| record.version),
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
             lineage: find(keys::LINEAGE).map(Versioned::decode).transpose()?,
             rollback: find(keys::ROLLBACK).map(Versioned::decode).transpose()?,

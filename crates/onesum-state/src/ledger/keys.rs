@@ -15,6 +15,7 @@
 //! | `head/announcer`, `head/finalizer`, `head/maintainer` | `LeaseRecord` | once a second by a node whose duty takes longer than that |
 //! | `head/lineage` | `Lineage` | by `onesum revoke`, `onesum restore` and `onesum activate` |
 //! | `head/links` | the chain, and any pending link | by a command that requests a link, and once the replicas have created one |
+//! | `head/loss-notice` | empty | with the repair fence, by a node that finds a checkpoint or batch file of the open round lost |
 //! | `head/lost/N` | empty | by recovery, if the log of round N lacks members |
 //! | `head/map` | the cluster map | by commands, and again after a restore has lost it |
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
@@ -97,6 +98,7 @@ pub const NODE_PREFIX: &str = "head/nodes/";
 pub const MODEL_PREFIX: &str = "head/models/";
 pub(crate) const PLAN_PREFIX: &str = "head/plans/";
 pub(crate) const RESERVATION_PREFIX: &str = "head/reservations/";
+pub(crate) const LOSS_NOTICE: &str = "head/loss-notice";
 pub(crate) const LOST_PREFIX: &str = "head/lost/";
 pub(crate) const REVOCATION_SHARD_PREFIX: &str = "revocations/";
 /// The prefix of the revoked devices.

@@ -20,6 +20,12 @@ impl Head {
             .put(keys::REPAIR_FENCE, Vec::new())
     }
 
+    /// Builds the transaction that has every node check the open round's blobs. It includes the repair fence,
+    /// so that no batch is appended by a node that has not seen it.
+    pub fn build_loss_notice(&self) -> Transaction {
+        self.build_repair_fence().put(keys::LOSS_NOTICE, Vec::new())
+    }
+
     /// Extends `transaction` to fail unless [`Self::repair_fence`] is `version`.
     pub fn require_repair_fence(transaction: Transaction, version: Option<Version>) -> Transaction {
         match version {

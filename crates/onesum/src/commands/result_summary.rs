@@ -32,6 +32,9 @@ pub struct ResultSummary {
     released: Option<ReleasedSet>,
     /// Whether every row of the sum and every member's entry were checked.
     audited: bool,
+    /// Whether an audit added the members' commitments. Absent unless a sum was audited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    commitments_added: Option<bool>,
     #[serde(flatten)]
     sample: Option<SampleSummary>,
     /// Absent without a receipt. A receipt that the result omits is an error instead.
@@ -59,6 +62,7 @@ impl ResultSummary {
     pub fn from_result(result: &RoundResult) -> Self {
         Self {
             audited: true,
+            commitments_added: result.sum.as_ref().map(|_| result.are_commitments_added),
             receipt_included: result.is_receipt_included,
             ..Self::from_outcome(&result.outcome)
         }
@@ -94,6 +98,7 @@ impl ResultSummary {
                 root: set.root,
             }),
             audited: false,
+            commitments_added: None,
             sample: None,
             receipt_included: false,
             mean: None,
@@ -143,6 +148,12 @@ impl fmt::Display for ResultSummary {
                 formatter,
                 ", with the receipted update among {}",
                 if self.audited { "them" } else { "the members" }
+            )?;
+        }
+        if self.commitments_added == Some(false) {
+            write!(
+                formatter,
+                "; without the members' commitments, so their sums are the replicas'"
             )?;
         }
         if let Some(sample) = &self.sample {

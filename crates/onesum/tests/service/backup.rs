@@ -44,8 +44,8 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
             .run_operator_command("backup saved")
             .contains("blobs copied: 0\n")
     );
-    // The manifest, the lock, a certificate, a sum and a member list.
-    assert_eq!(list_files(&service.workspace.resolve("saved")).len(), 5);
+    // The manifest, the lock, a certificate, a sum, a member list and two pages of commitments.
+    assert_eq!(list_files(&service.workspace.resolve("saved")).len(), 7);
     service.fill_round(2, 10).await;
 
     service.kill_nodes(&AGGREGATORS);

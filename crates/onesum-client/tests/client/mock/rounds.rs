@@ -18,6 +18,7 @@ pub struct FinishedRound {
     pub members: MemberList,
     pub sum: Vec<i64>,
     pub result: Vec<u8>,
+    pub commitments: Vec<u8>,
 }
 
 /// Round 2, published with the fewest members, after an empty round 1.
@@ -53,6 +54,7 @@ pub fn get_published_round() -> &'static FinishedRound {
             outcome,
             members,
             result,
+            commitments: fixture.encode_commitments(&round, &submissions),
             sum,
         }
     });

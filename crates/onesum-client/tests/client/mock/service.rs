@@ -370,6 +370,15 @@ impl Mock {
         let file = match resource {
             ["outcome"] => self.certify_outcome(*outcome).to_bytes(),
             ["sum"] => result.clone(),
+            ["commitments", page_index] => {
+                let round = self.fixture.derive_round(round);
+                let page = &round.list_commitment_pages(members.count())
+                    [page_index.parse::<usize>().unwrap()];
+                let [start, end] = [page.start, page.end]
+                    .map(|index| index as usize * round.commitment_record_size());
+                let (header, records) = get_published_round().commitments.split_at(5);
+                [header, &records[start..end]].concat()
+            }
             ["members"] => members.to_bytes(),
             ["members", device_id] => {
                 let proof = members.prove_inclusion(device_id.parse().unwrap());

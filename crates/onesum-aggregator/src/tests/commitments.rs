@@ -1,0 +1,91 @@
+//! The pages of the members' commitments, from the batch files to their expiry.
+
+use onesum_protocol::api::{ErrorCode, build_commitments_path};
+use onesum_protocol::{COMMITMENTS_HEADER, Document, RoundNumber, compute_commitment_expiry};
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::{wait_for_value, wait_until_async};
+
+use super::harness::{Cluster, TestNode, crash, get_code};
+use crate::batches::BatchList;
+
+const ROUND: RoundNumber = RoundNumber::FIRST;
+
+/// Requires the two pages of the first round to add up to its certified row sums.
+async fn assert_commitments(cluster: &Cluster, node: &TestNode) {
+    let mut document = COMMITMENTS_HEADER.to_vec();
+    for page_index in 0..2 {
+        let path = build_commitments_path(ROUND, page_index);
+        let page = wait_for_value(async || {
+            let reply = node.get(&path).await;
+            reply
+                .inspect_err(|problem| assert!(problem.retry, "{problem}"))
+                .ok()
+        });
+        document.extend(page.await.strip_prefix(&COMMITMENTS_HEADER).unwrap());
+    }
+    let members = cluster.fetch_members(node, ROUND).await;
+    let outcome = cluster.fetch_outcome(node, ROUND).await;
+    assert_eq!(outcome.audit_commitments(&members, &document), Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_pages_are_stored_during_the_round_and_expire_before_the_sum() {
+    let cluster = Cluster::new(2);
+    let (node, other_node) = (cluster.start_node().await, cluster.start_node().await);
+    let mut phones = cluster.fill_round(&node, 500).await;
+    phones.extend(cluster.fill_round(&other_node, 500).await);
+    let count_copies = async |index| (cluster.count_blobs(&format!("commitments/1/{index}"))).await;
+    wait_until_async("the first page is stored", async || {
+        count_copies(0).await >= 2
+    })
+    .await;
+    assert_eq!(count_copies(1).await, 0);
+    let path = build_commitments_path(ROUND, 0);
+    assert_eq!(
+        get_code(node.get(&path).await),
+        Some(ErrorCode::OutcomePending)
+    );
+
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+    let reply = node.get(&build_commitments_path(ROUND, 2)).await;
+    assert_eq!(get_code(reply), Some(ErrorCode::NotFound));
+    for round in 2..=compute_commitment_expiry(ROUND).0 {
+        if round == compute_commitment_expiry(ROUND).0 {
+            assert_commitments(&cluster, &node).await;
+        }
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, RoundNumber(round)).await;
+    }
+    assert_eq!(
+        get_code(node.get(&path).await),
+        Some(ErrorCode::ResultExpired)
+    );
+    wait_until_async("the pages are deleted", async || {
+        count_copies(0).await + count_copies(1).await == 0
+    })
+    .await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_finalizer_stores_the_pages_that_the_leader_could_not() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let _outage = node.faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "commitments/")
+    });
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    assert_eq!(cluster.count_blobs("commitments").await, 0);
+    cluster.close_round().await;
+    let node = cluster.start_node().await;
+    cluster.assert_published(&node, &phones).await;
+    assert_commitments(&cluster, &node).await;
+}
+
+#[test]
+fn a_batch_file_of_version_1_has_no_commitments() {
+    let list = BatchList::from_bytes(b"1SBF\x01\0\0\0\0").unwrap();
+    assert_eq!(list.to_bytes(), b"1SBF\x02\0\0\0\0\0\0\0\0");
+}
