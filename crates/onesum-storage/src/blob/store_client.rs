@@ -22,6 +22,9 @@ use crate::{StoreId, Zone};
 pub(super) const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest transfer that does not time out, in bytes per second.
 const MIN_TRANSFER_RATE: u64 = 4 << 20;
+/// The same for a command's write to a store that still answers. The command may run outside the data centre,
+/// where all its writes share one slow link.
+const MIN_COMMAND_WRITE_RATE: u64 = 16 << 10;
 /// Bounds a listing, which may take many pages.
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 /// For this time, a store that failed or was slow is tried last, and a slow one is not waited for.
@@ -89,7 +92,20 @@ impl StoreClient {
         async move {
             let _guard = guard;
             let timeout = get_transfer_timeout(content.len());
-            let result = (self.run_call(timeout, self.backend.put(&name, content))).await;
+            let allowance = Duration::from_secs(content.len() as u64 / MIN_COMMAND_WRITE_RATE);
+            let write = self.backend.put(&name, content);
+            let result = if self.silence.is_enabled.load(Relaxed) {
+                let call = async {
+                    tokio::select! {
+                        biased;
+                        result = write => result,
+                        error = self.wait_for_silence(&name.directory, timeout) => Err(error),
+                    }
+                };
+                self.run_call(BASE_TIMEOUT + allowance, call).await
+            } else {
+                self.run_call(timeout, write).await
+            };
             if result.is_err() && !is_internal_blob(&name) {
                 *self.write_error.lock() = result.clone().err();
             }
@@ -196,6 +212,16 @@ impl StoreClient {
     pub fn describe_failure(&self, error: BackendError) -> BackendFailure {
         let (id, name) = (self.id, self.name.clone());
         BackendFailure { id, name, error }
+    }
+
+    /// Lists `directory` after each `interval`, and returns the error of the first listing that fails.
+    async fn wait_for_silence(&self, directory: &str, interval: Duration) -> BackendError {
+        loop {
+            tokio::time::sleep(interval).await;
+            if let Err(error) = apply_timeout(BASE_TIMEOUT, self.backend.list(directory)).await {
+                return error;
+            }
+        }
     }
 
     fn get_write_lock(&self, name: &BlobName) -> Option<Arc<RwLock<()>>> {

@@ -156,7 +156,8 @@ impl StoreSet {
     }
 
     /// Makes reads and listings fail at once, for a while, at each current and later store that has stopped
-    /// answering. It is for commands: a node must use a store as soon as that returns.
+    /// answering. It is for commands: a node must use a store as soon as that returns. A write to a store that
+    /// still answers then gets the time that a slow link needs.
     pub fn skip_silent_stores(&self) {
         self.0.skips_silent_stores.store(true, Ordering::Relaxed);
         for client in self.get_list().iter().flat_map(|list| &list.clients) {

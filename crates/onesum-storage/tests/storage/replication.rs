@@ -351,3 +351,32 @@ async fn repair_is_incomplete_if_an_empty_backend_returns_between_its_listings()
     assert!(fixture.store.repair("results").await.unwrap().is_complete());
     assert_eq!(fixture.count_copies().await, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_command_waits_for_a_slow_write_only_while_its_store_answers() {
+    let content = Bytes::from(vec![7; 1 << 20]);
+    // 1 MiB gets 10 s from a node, and up to 74 s from a command.
+    for (is_command, has_listings, write_seconds, is_written) in [
+        (true, true, 70, true),
+        (true, true, 80, false),
+        (true, false, 25, false),
+        (false, true, 15, false),
+    ] {
+        let fixture = Fixture::new();
+        if is_command {
+            fixture.store.stores().skip_silent_stores();
+        }
+        let writes = fixture.faults.each_ref().map(|faults| {
+            faults.inject_always(Fault::BlockBefore, move |call| {
+                call.kind == CallKind::PutBlob || !has_listings
+            })
+        });
+        let finish_writes = async {
+            sleep(Duration::from_secs(write_seconds)).await;
+            futures::future::join_all(writes.iter().map(|write| write.release())).await;
+        };
+        let put = fixture.store.put("results", content.clone());
+        let (result, ()) = tokio::join!(put, finish_writes);
+        assert_eq!(result.is_ok(), is_written, "{write_seconds}: {result:?}");
+    }
+}
