@@ -6,7 +6,14 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from deployment import BINARY, FIRST_RECOVERED_ROUND, edit_file, empty_directory, find_commands
+from deployment import (
+    BINARY,
+    FIRST_RECOVERED_ROUND,
+    edit_file,
+    empty_directory,
+    find_commands,
+    wait_until,
+)
 from minio import start_bucket
 from seven_hosts import HOST_ROLES, fetch_status, kill_waiting_command, start_hosts
 from supervised import SupervisedDeployment, format_hosts
@@ -148,4 +155,28 @@ def test_a_replacement_is_repeated_after_a_recovery(create_deployment, is_delive
     halt_and_recover(deployment)
     deployment.delayed_hosts = {"h6"}
     deployment.run_change(*arguments)
+    deployment.wait_until_healthy()
+
+
+@pytest.mark.parametrize("is_delivered", [False, True], ids=["local", "delivered"])
+def test_a_replacement_is_repeated_after_a_tls_rotation(create_deployment, is_delivered):
+    subnet = f"127.16.{41 + is_delivered}"
+    deployment = start_hosts(create_deployment, subnet)
+    arguments = ["replace-replica", "3", "--host", "h9", "--address", f"{subnet}.10", "--zone", "a"]
+    kill_waiting_command(deployment, *arguments)
+    if is_delivered:
+        deployment.update_host("h9")
+    else:
+        deployment.delayed_hosts = {"h9"}
+    deployment.run_change("rotate-tls-authority")
+    retirement = ["rotate-tls-authority", deployment.directory, "--retire"]
+    wait_until(
+        lambda: "error:" not in deployment.run(*retirement, exit_code=None),
+        "every node has loaded its new certificate",
+    )
+    # The rotation's updates have delivered the permits, so the command waits for no other host.
+    deployment.delayed_hosts = set()
+    deployment.deliver_files()
+    deployment.run(arguments[0], deployment.directory, *arguments[1:])
+    deployment.deliver_files()
     deployment.wait_until_healthy()

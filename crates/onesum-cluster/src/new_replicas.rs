@@ -186,6 +186,18 @@ impl Deployment {
         Ok(paths)
     }
 
+    /// Lists the deployment's nodes, and the new replicas of an unfinished change, which have certificates too.
+    pub(crate) fn list_certified_nodes(&self) -> Result<Vec<Placement>, ClusterError> {
+        let mut nodes = self.spec.topology.nodes.clone();
+        let path = self.authority_directory.join(layout::NEW_REPLICAS_FILE);
+        if path.exists() {
+            let replicas = files::read_toml::<NewReplicas>(&path)?.replica;
+            let new_nodes = replicas.into_iter().map(|replica| replica.node);
+            nodes.extend(new_nodes.filter(|node| !self.spec.topology.nodes.contains(node)));
+        }
+        Ok(nodes)
+    }
+
     /// Returns the replicas of an interrupted call for the indexes of `nodes`. One for other indexes is an error,
     /// since the roster may already have its replicas.
     fn read_unfinished_change(

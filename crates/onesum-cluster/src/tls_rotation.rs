@@ -70,7 +70,7 @@ impl Deployment {
         (fs::rename(&staged_path, &key_path).and_then(|()| sync_parent_directory(&key_path)))
             .map_err(files::map_io_error("rename", &staged_path))?;
         self.tls_authority = staged;
-        report.written_paths = self.reissue_certificates(&self.spec.topology.nodes)?;
+        report.written_paths = self.reissue_certificates(&self.list_certified_nodes()?)?;
         Ok(report)
     }
 
@@ -139,7 +139,7 @@ impl Deployment {
         let mut earlier = self.read_earlier_authorities()?;
         earlier.retain(|root| root.certificate_pem() != self.tls_authority.certificate_pem());
         self.tls_authority.set_earlier_roots(&earlier)?;
-        let paths = self.reissue_certificates(&self.spec.topology.nodes)?;
+        let paths = self.reissue_certificates(&self.list_certified_nodes()?)?;
         let pem = self.tls_authority.to_pem();
         self.replace_authority_file(layout::TLS_AUTHORITY_KEY_FILE, &pem, Mode::Secret)?;
         Ok(paths)
@@ -226,7 +226,8 @@ impl Deployment {
             build_client(Some(&access.internal_tls))?,
             Instant::now() + PROBE_TIMEOUT,
         );
-        let nodes = (self.spec.topology.nodes.iter()).map(|node| self.spec.describe_node(node));
+        let placements = self.list_certified_nodes()?;
+        let nodes = placements.iter().map(|node| self.spec.describe_node(node));
         let nodes: Vec<_> = nodes.collect::<Result<_, _>>()?;
         loop {
             let probes = nodes.iter().map(async |node| {
