@@ -22,11 +22,11 @@ use crate::runtime;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create a task, which devices then find by its name
+    /// Create a task, which devices then find by its name; its round settings default to those of the first task
     Create(SpecArguments),
     /// List every task
     List(ListArguments),
-    /// Change a task's options, from eight rounds after its first without an outcome; the others keep their values
+    /// Change a task's options, from eight rounds after its first without an outcome; the others keep their values instead of the defaults, and its trainers and round settings stay
     Reshape(SpecArguments),
     /// End a task after its open round; its results remain available
     Retire(ChangeArguments),
