@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_admin::{BackupManifest, LostResults, RepairMode, ResultRetention, VerifiedLedger};
 use onesum_protocol::api::{self, ErrorCode};
-use onesum_protocol::{Digest, ModelDigest, RoundNumber};
+use onesum_protocol::{Digest, Document, ModelDigest, RoundNumber};
 use onesum_state::Dependencies;
 use onesum_state::blobs::{
-    LOG_STATES, OUTCOMES, RESULTS, build_model_directory, build_outcome_directory,
+    OUTCOMES, RESULTS, build_model_directory, build_outcome_directory,
     build_outcome_group_directory, build_repair_directory,
 };
 use onesum_state::catalogue::{TaskRecord, open_task, read_records};
@@ -144,16 +144,17 @@ async fn a_model_that_only_a_slow_store_has_is_not_missing_after_a_restore() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_is_in_no_gap_while_a_slow_store_may_have_a_later_certificate() {
     let mut cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    let snapshot = cluster.ledger.create_snapshot();
-    finish_two_rounds(&cluster, &node, OUTCOMES).await;
-    crash(node).await;
-    cluster.ledger.restore_snapshot(&snapshot);
-    (cluster.enclave.replicas.iter()).for_each(|replica| replica.wipe());
-    delete_copies(&cluster, LOG_STATES, 0).await;
+    let fixture = &cluster.enclave.fixture;
+    let round = fixture.derive_round(RoundNumber(2));
+    let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &Default::default());
+    let content = Bytes::from(fixture.certify(outcome).to_bytes());
+    // The recovery knows no outcome, so its gap begins with round 1.
     cluster.recover_task().await;
-    delete_copies(&cluster, &build_outcome_directory(RoundNumber::FIRST), 0).await;
-    delete_copies(&cluster, OUTCOMES, 1).await;
+    let name = BlobName {
+        directory: build_outcome_directory(round.number()),
+        digest: blake3::hash(&content).into(),
+    };
+    cluster.stores[0].put(&name, content).await.unwrap();
 
     let faults = FaultInjector::new();
     let delay = faults.inject_always(Fault::BlockBefore, |call| {

@@ -7,7 +7,7 @@ use onesum_protocol::{RoundNumber, Verdict};
 use onesum_state::blobs::build_result_name;
 use onesum_state::ledger::keys;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
-use onesum_storage::{Backend, Ledger, StoreId, Transaction};
+use onesum_storage::{Backend, ClusterMap, Ledger, StoreId, Transaction};
 use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, crash};
@@ -135,6 +135,10 @@ async fn an_unmounted_store_with_the_only_copy_of_one_file_of_a_round_is_not_rem
 #[tokio::test(start_paused = true)]
 async fn the_last_working_store_of_a_second_zone_does_not_drain() {
     let cluster = Cluster::with_zones(&["a", "a", "a", "b", "c"], 3);
+    let keep_archive_in_first_zone = |map: &mut ClusterMap| {
+        (map.stores.iter_mut()).for_each(|(id, store)| store.is_archive = id.0 < 3);
+    };
+    cluster.edit_map(keep_archive_in_first_zone).await;
     cluster.stores[4].clear();
     let ledger = cluster.verify_ledger().await;
     let result = ledger.remove_store(StoreId(3), LostResults::Refuse).await;
