@@ -13,6 +13,7 @@ from deployment import (
     FIRST_RECOVERED_ROUND,
     STORE_NAMES,
     edit_file,
+    wait_for_listener,
     wait_until,
 )
 from pods import NAMESPACES, SET_USER, PodDeployment
@@ -48,6 +49,20 @@ def test_a_change_that_the_aggregators_completed_survives_a_rebuild(create_deplo
     lose_hosts(deployment)
     rebuild_hosts(deployment)
     deployment.fill_round(1)
+
+
+@pytest.mark.parametrize(
+    "command", [["rotate-enrolment-key"], ["recover", "--force"]], ids=" ".join
+)
+def test_the_staged_owner_keys_sign_once_an_update_has_completed_their_rotation(
+    create_deployment, command
+):
+    deployment = start_hosts(create_deployment, f"127.14.{80 + len(command)}")
+    kill_waiting_command(deployment, "rotate-owner-keys")
+    wait_until(lambda: fetch_status(deployment)["has_pending_link"], "the change is pending")
+    deployment.deliver_files()
+    wait_until(lambda: not fetch_status(deployment)["has_pending_link"], "the change is complete")
+    assert "repeat `onesum rotate-owner-keys`" in deployment.run_change(*command)
 
 
 def test_a_rebuild_takes_the_zones_of_the_hosts_file(create_deployment):
@@ -96,6 +111,31 @@ def test_an_interrupted_rebuild_is_repeated(create_deployment, is_permitted):
     assert deployment.fetch_final_code(f"rounds/{round_number}/outcome") == "ok"
     deployment.wait_for_stores(STORE_NAMES)
     deployment.fill_round(1)
+
+
+@pytest.mark.parametrize("is_backup_current", [True, False], ids=["current", "outdated"])
+def test_a_rebuild_continues_beside_replicas_that_mark_a_changed_map(
+    create_deployment, is_backup_current
+):
+    deployment = start_hosts(create_deployment, f"127.14.{83 + is_backup_current}")
+    round_number = deployment.abort_round()
+    deployment.run_admin("set-store", "store-2", "--zone", "d")
+    deployment.run_admin("backup", deployment.backup)
+    if not is_backup_current:
+        deployment.run_admin("configure", "--retained-rounds", 777)
+    for host in deployment.host_directories:
+        deployment.stop_host(host)
+    deployment.erase_data("etcd", "store", "enclave-0", "enclave-1")
+    for host in deployment.host_directories:
+        deployment.start_host(host)
+    deployment.run_etcdctl("get", "key")
+    for name in deployment.list_names("store", "enclave"):
+        wait_for_listener(deployment.get_url(name))
+
+    rebuild_hosts(deployment, [])
+    deployment.wait_for_stores(STORE_NAMES)
+    assert deployment.fetch_final_code(f"rounds/{round_number}/outcome") == "ok"
+    assert is_backup_current or "777" in deployment.run_admin("configure")
 
 
 def test_a_rebuild_omits_a_removed_store(create_deployment):

@@ -140,13 +140,14 @@ impl Admin {
             } else {
                 let has_settings =
                     restore_marked_settings(marks, &register.summaries, &mut map).await?;
-                // A format or a recovery has given this ledger a cluster of its own, and every store has joined.
-                let is_replaced = has_settings
-                    && own.ledger_id == ledger_id
-                    && lost.get_cluster_id().is_some_and(|id| id != own.cluster_id);
-                if !(options.accepts_lost_map
-                    || is_replaced && self.get_stores().check_labels().await.is_empty())
-                {
+                // A format or a recovery has given this ledger a cluster of its own.
+                let is_replaced = match lost.get_cluster_id() {
+                    Some(id) if has_settings && own.ledger_id == ledger_id => {
+                        id != own.cluster_id && self.has_stores_outside(own, id).await
+                    }
+                    _ => false,
+                };
+                if !(options.accepts_lost_map || is_replaced) {
                     return Err(AdminError::MapLost(lost.get_version()));
                 }
             }

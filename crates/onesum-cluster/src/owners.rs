@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, slice};
 
 use onesum_admin::AdminError;
-use onesum_protocol::{Document, OWNER_THRESHOLD, SigningKey};
+use onesum_protocol::{Document, OWNER_THRESHOLD, Roster, SigningKey};
 use onesum_quorum::LinkRequest;
 
 use crate::files::{self, Mode};
@@ -61,6 +61,31 @@ impl Deployment {
             }
         }
         (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
+    }
+
+    /// Returns the keys that an interrupted [`Self::rotate_owner_keys`] has staged, if they are those of `roster`,
+    /// and otherwise `keys`. The aggregators complete that rotation once the replicas' hosts have permitted it.
+    pub(crate) fn select_owner_keys(
+        &self,
+        keys: &[SigningKey; OWNER_THRESHOLD],
+        roster: Option<&Roster>,
+    ) -> [SigningKey; OWNER_THRESHOLD] {
+        let is_owner = |key: &SigningKey| {
+            roster.is_some_and(|roster| roster.authorities.owner_keys.contains(&key.public_key()))
+        };
+        let directory = (self.authority_directory).join(layout::STAGED_OWNERS_DIRECTORY);
+        let staged = (layout::OWNER_KEY_FILES.iter())
+            .filter_map(|name| files::read_key(&directory.join(name)).ok());
+        match Vec::from_iter(staged.filter(is_owner)).first_chunk() {
+            Some(staged) => {
+                tracing::warn!(
+                    "an interrupted rotation has made the keys in {} the owner keys; repeat `onesum rotate-owner-keys` to finish it",
+                    directory.display()
+                );
+                staged.clone()
+            }
+            None => keys.clone(),
+        }
     }
 
     /// Like [`Self::read_owner_keys`], for keys of the trust file, which sign a genesis.

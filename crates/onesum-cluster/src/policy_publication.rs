@@ -53,6 +53,7 @@ impl Deployment {
         };
         let (access, _key_file) = self.configure_access()?;
         if let Some(trust) = self.fetch_latest_trust(&access).await? {
+            let owner_keys = self.select_owner_keys(&owner_keys, trust.task.roster());
             let signed = sign_policy(&trust, owner_keys.each_ref(), edit_policy)?;
             // Servers would rank a version that the log never decides above the next one that it does.
             let unchanged = Policy {

@@ -12,11 +12,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_admin::{Admin, OwnerRecords, ReplicaInspection};
+use onesum_admin::{ActivationOptions, Admin, AdminError, OwnerRecords, ReplicaInspection};
 use onesum_protocol::{OWNER_THRESHOLD, PublicKey, SigningKey, Task};
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::read_map;
-use onesum_state::{ClusterAccess, StateError};
+use onesum_state::{ClusterAccess, LedgerMismatch, StateError};
 use onesum_storage::{
     ClusterMap, LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume,
 };
@@ -70,6 +70,18 @@ async fn wait_for_outdated_base(admin: &Admin, request: &LinkRequest) {
     while !(admin.inspect_replicas().await).is_ok_and(|found| found.has_outdated_base(request)) {
         tokio::time::sleep(BASE_POLL_INTERVAL).await;
     }
+}
+
+/// Activates the recovered ledger if surviving replicas have marked a later map, as they have after a format.
+/// No store can join before that. The activation accepts no loss, and the recovery has excluded every other ledger.
+async fn activate_outdated_map(admin: &Admin) -> Result<(), AdminError> {
+    if let Err(AdminError::State(StateError::LedgerMismatch(LedgerMismatch::LostMap(_)))) =
+        admin.verify_ledger().await
+    {
+        let ledger_id = admin.read_map().await?.ledger_id;
+        (admin.activate(&ledger_id, ActivationOptions::default())).await?;
+    }
+    Ok(())
 }
 
 impl Deployment {
@@ -128,6 +140,11 @@ impl Deployment {
             if let Some(result) = result {
                 let trust =
                     result.map_err(|error| ClusterError::RecoveryIncomplete(error.into()))?;
+                if self.spec.topology.has_separate_hosts()
+                    && let Err(error) = activate_outdated_map(&admin).await
+                {
+                    tracing::warn!("the recovered ledger needs `onesum restore`: {error}");
+                }
                 return Ok(RecoveryReport {
                     task: trust.task,
                     excluded_stores,
@@ -175,6 +192,10 @@ impl Deployment {
             request: path.exists().then(|| read_request(&path)).transpose()?,
             chain: read_chain(&self.authority_directory)?,
         };
+        let trust = admin.read_trust().await?;
+        let roster = (inspection.find_latest_state())
+            .map_or(trust.task.roster(), |state| Some(&state.state().roster));
+        let owner_keys = self.select_owner_keys(owner_keys, roster);
         let permitted_count = self.read_permitted_count();
         let request = loop {
             let signing =

@@ -152,14 +152,15 @@ impl Deployment {
             }
             admin.complete_link().await?;
         }
-        let session = ReplicaSession {
+        let mut session = ReplicaSession {
             admin,
             owner_keys,
             authority_directory: self.authority_directory.clone(),
             _started: started,
             _connection: connection,
         };
-        session.refresh_trust().await?;
+        let trust = session.refresh_trust().await?;
+        session.owner_keys = self.select_owner_keys(&session.owner_keys, trust.task.roster());
         Ok(session)
     }
 

@@ -9,8 +9,8 @@ use onesum_state::blobs::build_outcome_group_directory;
 use onesum_state::ledger::{Head, build_ledger_start, run_transaction};
 use onesum_state::recovery::LedgerMarks;
 use onesum_storage::{
-    BlobError, BlobStore, ClusterMap, StoreAddress, StoreId, Transaction, Volume, VolumeLabel,
-    read_maps,
+    BlobError, BlobStore, ClusterId, ClusterMap, StoreAddress, StoreId, Transaction, Volume,
+    VolumeLabel, read_maps,
 };
 
 use crate::activation::Register;
@@ -169,6 +169,18 @@ impl Admin {
             }
         }
         Ok(later)
+    }
+
+    /// Whether each store of `map` has its volume, with another cluster id than `cluster_id`. That need not be the
+    /// id of `map`: after a recovery, a separate host's store joins only once the ledger is active.
+    pub(crate) async fn has_stores_outside(&self, map: &ClusterMap, cluster_id: ClusterId) -> bool {
+        let checks = map.stores.values().map(|store| async move {
+            matches!(
+                self.read_volume(&store.address, None).await,
+                Ok(Some((label, _))) if label.volume_id == store.volume_id && label.cluster_id != cluster_id
+            )
+        });
+        !join_all(checks).await.contains(&false)
     }
 
     async fn survey_stores(
