@@ -19,7 +19,7 @@ use onesum_state::ledger::{
 use onesum_state::recovery::fetch_task_summaries;
 use onesum_state::retry::FailureLog;
 use onesum_storage::{BlobStore, Ledger};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::records::{LoadedRecords, RecordSender};
 use crate::error::Result;
@@ -80,6 +80,7 @@ impl CatalogueFollower {
             self.record_changes(),
             self.delete_ended_tasks(),
             self.repair_ended_tasks(),
+            self.record_missing_boundaries(),
             self.complete_records(),
             self.record_first_retirement()
         )
@@ -172,6 +173,28 @@ impl CatalogueFollower {
         }
     }
 
+    /// Only the ledger has the retention boundary of a task that release 0.5.0 deleted, so no such task waits
+    /// for its turn in [`Self::repair_ended_tasks`].
+    async fn record_missing_boundaries(&self) -> Result<()> {
+        let list_unbounded = |state: &VerifiedState, loaded: &LoadedRecords| {
+            let records = (loaded.list_created().map(|(_, record)| record)).filter(|record| {
+                lacks_boundary(record) && !state.state().tasks.contains_key(&record.compute_id())
+            });
+            Some(Vec::from_iter(records.cloned())).filter(|records| !records.is_empty())
+        };
+        loop {
+            self.wait_for_value(list_unbounded).await;
+            let leadership = self.view.wait_for(|head| head.is_led_by(self.process));
+            let _is_follower = timeout(FOLLOWER_DELETION_DELAY, leadership).await;
+            for record in self.wait_for_value(list_unbounded).await {
+                if let Err(error) = self.archive_task(&record).await {
+                    self.failures.report_failure("repair", &error);
+                }
+            }
+            sleep(REPAIR_INTERVAL).await;
+        }
+    }
+
     /// An ended task has no maintenance of its own, so the leader repairs one of them at a time, and the records.
     async fn repair_ended_tasks(&self) -> Result<()> {
         for pass_index in 0.. {
@@ -224,7 +247,7 @@ impl CatalogueFollower {
             (open_task(&ledger, &blobs, &trust, record).await?).ok_or(StateError::LinkPending)
         };
         let (mut head, mut record) = (open_head(record).await?, record.clone());
-        if record.first_retained_round.is_none() && record.last_outcome.is_some() {
+        if lacks_boundary(&record) {
             // The log deletes the task's marks with it, and this ledger may have lost their boundary.
             let marked = self.fetch_marked_retention(&record).await?;
             let boundary = head.retention.first_retained_round.max(marked);
@@ -287,4 +310,9 @@ impl CatalogueFollower {
             }
         }
     }
+}
+
+/// Whether `record` has the last outcome of its task, but not the final retention boundary.
+fn lacks_boundary(record: &TaskRecord) -> bool {
+    record.first_retained_round.is_none() && record.last_outcome.is_some()
 }

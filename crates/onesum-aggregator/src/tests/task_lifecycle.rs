@@ -2,15 +2,18 @@
 
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, TaskRequest};
+use onesum_protocol::{
+    AbortReason, DESCRIPTOR_LOOKAHEAD, Document, ModelDigest, RoundNumber, TaskRequest,
+};
+use onesum_state::catalogue::read_records;
 use onesum_state::ledger::{Head, ProcessId, RoundTimerRecord, build_task_prefix};
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
 use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
-use onesum_storage::{CommitStatus, Transaction};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::halts::wait_for_reason;
-use super::harness::{Cluster, crash, get_code};
+use super::harness::{Cluster, TestNode, crash, get_code};
 use super::tasks::{connect_task, create_later_task, post_change, wait_for_task};
 use super::witnesses::{post_witness, witness_outcome};
 
@@ -46,7 +49,7 @@ async fn run_crash_scenario(
 ) {
     let first = Cluster::new(1);
     let mut node = first.start_node().await;
-    let inject_at = |node: &super::harness::TestNode, current| {
+    let inject_at = |node: &TestNode, current| {
         (current == stage)
             .then(|| (node.faults).inject_always(fault, move |call| call.matches(kind, fragment)))
     };
@@ -76,9 +79,7 @@ async fn run_crash_scenario(
     quorum.decide_task_request(&retirement).await.unwrap();
     node = restart_at(handle, node).await;
     wait_until_async("the ledger has the retirement", async || {
-        let records = onesum_state::catalogue::read_records(&first.ledger)
-            .await
-            .unwrap();
+        let records = read_records(&first.ledger).await.unwrap();
         second
             .read_head()
             .await
@@ -117,9 +118,8 @@ async fn run_crash_scenario(
     );
 }
 
-/// A view takes a `tick_count` that goes back for a restore of the ledger, and its process exits.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_end_of_a_task_does_not_undo_a_renewal_of_its_clock() {
+/// Returns the first task, a created one that the log has deleted, and their node.
+async fn start_and_end_task() -> (Cluster, Cluster, TestNode) {
     let first = Cluster::new(1);
     let second = create_later_task(&first, "second", 1).await;
     let (node, task_id) = (first.start_node().await, second.trust().task.id());
@@ -136,6 +136,33 @@ async fn the_end_of_a_task_does_not_undo_a_renewal_of_its_clock() {
         (quorum.fetch_state().await).is_ok_and(|state| !state.state().tasks.contains_key(&task_id))
     })
     .await;
+    (first, second, node)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_of_release_0_5_gets_its_retention_boundary_without_a_periodic_repair() {
+    let (first, second, node) = start_and_end_task().await;
+    let task_id = second.trust().task.id();
+    // Each periodic repair begins with this listing.
+    (node.faults).inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::ListBlobs, "catalogue")
+    });
+    let read_record = async || read_records(&first.ledger).await.unwrap()[&task_id].clone();
+    let mut record = read_record().await;
+    let expected = record.first_retained_round.take().unwrap();
+    let put = (Transaction::new().put(format!("catalogue/{task_id}"), record.to_bytes()))
+        .put("head/catalogue", Vec::new());
+    let _ = first.ledger.commit(put).await.unwrap();
+
+    let boundary = wait_for_value(async || read_record().await.first_retained_round).await;
+    assert_eq!(boundary, expected);
+}
+
+/// A view takes a `tick_count` that goes back for a restore of the ledger, and its process exits.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_task_does_not_undo_a_renewal_of_its_clock() {
+    let (first, second, node) = start_and_end_task().await;
+    let task_id = second.trust().task.id();
     crash(node).await;
 
     let ledger = second.open_task_ledger();
@@ -152,9 +179,7 @@ async fn the_end_of_a_task_does_not_undo_a_renewal_of_its_clock() {
         );
     };
     renew_clock().await;
-    let records = onesum_state::catalogue::read_records(&first.ledger)
-        .await
-        .unwrap();
+    let records = read_records(&first.ledger).await.unwrap();
     let end = second.read_head().await.build_end(&records[&task_id], None);
     renew_clock().await;
     assert_eq!(
