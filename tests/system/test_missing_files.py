@@ -185,6 +185,62 @@ def test_restore_fails_if_the_backup_lacks_rounds_of_a_created_task(start_deploy
     deployment.expect_refusal(["restore", deployment.backup], *failures, "ends before round 8")
 
 
+def test_an_interrupted_backup_restores_like_the_one_before_it(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.finish_rounds("german", 1)
+    deployment.run_admin("backup", deployment.backup)
+    for task in "default", "german":
+        deployment.finish_rounds(task, 1)
+
+    # The command is killed while it reads this pipe in place of the created task's manifest.
+    [manifest_path] = deployment.backup.glob("tasks/*/backup.bin")
+    saved_path = manifest_path.rename(deployment.root / "backup.bin")
+    os.mkfifo(manifest_path)
+    command = [BINARY, "backup", deployment.backup, "--config", deployment.get_config()]
+    process = deployment.start_process("backup", command)
+    with open(manifest_path, "wb"):
+        process.kill()
+        process.wait()
+    saved_path.replace(manifest_path)
+
+    assert "task german: last round 1" in deployment.run_admin("restore", deployment.backup)
+    deployment.recover_from_backups(deployment.backup)
+    for task in "default", "german":
+        assert deployment.fetch_codes(task, "members", [1]) == ["ok"]
+
+
+def test_a_recovery_keeps_the_rounds_that_a_backup_copied_before_its_last_write(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("earlier")
+    deployment.run_admin("backup", deployment.backup)
+    first_manifest = (deployment.backup / "backup.bin").read_bytes()
+    deployment.create_task("later")
+    tasks = "default", "earlier", "later"
+    for task in tasks:
+        deployment.finish_rounds(task, 2)
+    deployment.run_admin("backup", deployment.backup)
+    (deployment.backup / "backup.bin").write_bytes(first_manifest)
+
+    deployment.recover_from_backups(deployment.backup)
+    for task in tasks:
+        assert deployment.fetch_codes(task, "members", [1, 2]) == ["ok", "ok"]
+
+
+def test_restore_skips_a_later_task_whose_first_copy_was_interrupted(start_deployment):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    first_manifest = (deployment.backup / "backup.bin").read_bytes()
+    deployment.create_task("german")
+    deployment.finish_rounds("german", 1)
+    deployment.run_admin("backup", deployment.backup)
+    # These are the last two writes of that command.
+    [manifest_path] = deployment.backup.glob("tasks/*/backup.bin")
+    manifest_path.unlink()
+    (deployment.backup / "backup.bin").write_bytes(first_manifest)
+    deployment.run_admin("restore", deployment.backup)
+
+
 def test_a_backup_reports_a_damaged_file_only_if_it_has_the_only_copy(start_deployment):
     deployment = start_deployment("--retained-rounds", 1)
     deployment.create_task("german")

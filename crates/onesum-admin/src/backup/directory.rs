@@ -43,6 +43,10 @@ impl BackupDirectory {
         self.path.exists()
     }
 
+    pub fn has_manifest(&self) -> bool {
+        self.path.join(MANIFEST_FILE).exists()
+    }
+
     /// Creates the directory, and excludes other writers until the result is dropped.
     pub fn acquire_lock(&self) -> Result<File> {
         let file = create_durable_directory(&self.path)

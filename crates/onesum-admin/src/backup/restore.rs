@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use onesum_protocol::{ModelDigest, RoundNumber, Witness};
-use onesum_quorum::VerifiedState;
+use onesum_quorum::{CertifiedState, VerifiedState};
 use onesum_state::StateError;
 use onesum_state::blobs::build_model_directory;
 use onesum_state::catalogue::{
@@ -189,7 +189,12 @@ impl Admin {
         for record in records.values().filter(|record| !record.is_first_task()) {
             let directory = backup.open_task(record);
             let last_round = find_saved_round(manifest, record);
-            if directory.exists() || last_round.is_some() {
+            // An interrupted backup leaves no manifest for a task that it copied for the first time.
+            let is_saved = match has_ended_before(manifest, record) {
+                true => directory.exists(),
+                false => directory.has_manifest(),
+            };
+            if is_saved || last_round.is_some() {
                 let result = self.restore_task(&directory, record, last_round).await;
                 reports.push((
                     record.name().into(),
@@ -283,6 +288,13 @@ fn find_saved_round(manifest: &BackupManifest, record: &TaskRecord) -> Option<Ro
     (certified.outcomes.get(&task_id))
         .or(record.last_outcome.as_ref().filter(|_| is_deleted))
         .map(|last| last.statement.round())
+}
+
+/// Whether the task of `record` had ended in the state of the first task's `manifest`, which may no longer list it.
+fn has_ended_before(manifest: &BackupManifest, record: &TaskRecord) -> bool {
+    (manifest.log_state.iter()).all(|CertifiedState { state, .. }| {
+        record.has_ended && record.log_position <= (state.recovery_count, state.log_index)
+    })
 }
 
 /// Merges the log's state, the retention boundary and the revocations of `manifest` into the ledger.

@@ -53,7 +53,11 @@ impl VerifiedLedger<'_> {
         }
         let all_records = read_records(self.admin.get_ledger()).await?;
         let is_unrepaired = self.admin.read_unrepaired_version().await?.is_some();
-        let mut report = self.write_task(&backup, retention, is_unrepaired).await?;
+        let (manifest, mut report) = self.copy_task(&backup, is_unrepaired).await?;
+        // This manifest says which rounds of the created tasks the backup has, so it replaces another only after them.
+        if !backup.has_manifest() {
+            backup.write_manifest(&manifest)?;
+        }
         report.lost_schemas =
             list_missing_schemas(&backup.blobs, &self.admin.trust, &all_records).await?;
         // One task's failure must leave no other without a backup.
@@ -64,15 +68,14 @@ impl VerifiedLedger<'_> {
                     backup.open_task(&record),
                 );
                 let _lock = backup.acquire_lock()?;
-                task.verify_ledger()
-                    .await?
-                    .write_task(&backup, retention, is_unrepaired)
-                    .await
+                let ledger = task.verify_ledger().await?;
+                let (manifest, report) = ledger.copy_task(&backup, is_unrepaired).await?;
+                complete_backup(&backup, &manifest, retention, report).await
             };
             let result = write.await.map_err(|error| error.to_string());
             report.tasks.push((record.name().into(), result));
         }
-        Ok(report)
+        complete_backup(&backup, &manifest, retention, report).await
     }
 
     /// Deletes the results in `backup` that have expired so far, since the copy may need their space.
@@ -93,13 +96,13 @@ impl VerifiedLedger<'_> {
         Ok(())
     }
 
+    /// Copies this task's blobs, and returns the manifest for [`complete_backup`].
     /// With `is_unrepaired`, a slow store may have the only copy of a file, so each listing waits for it.
-    async fn write_task(
+    async fn copy_task(
         &self,
         backup: &BackupDirectory,
-        retention: ResultRetention,
         is_unrepaired: bool,
-    ) -> Result<BackupReport> {
+    ) -> Result<(BackupManifest, BackupReport)> {
         let certified = self.fetch_certified_head().await?;
         let mut manifest = self.build_manifest(backup, &certified).await?;
         let (task, blobs) = (&self.get_task(), self.admin.get_blobs());
@@ -153,21 +156,7 @@ impl VerifiedLedger<'_> {
         }
         let intact = contents.intact.into_iter();
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
-        backup.write_manifest(&manifest)?;
-
-        for name in backup.list_expiring_blobs().await? {
-            match retention {
-                _ if !manifest.is_expired(&name) => {}
-                // A round's pages are up to fifteen times as large as its results.
-                _ if name.directory.starts_with(COMMITMENTS) => backup.blobs.delete(&name).await?,
-                ResultRetention::RetainedRounds => backup.blobs.delete(&name).await?,
-                ResultRetention::All if backup.blobs.get(&name).await.is_err() => {
-                    report.damaged_files.push(name)
-                }
-                ResultRetention::All => {}
-            }
-        }
-        Ok(report)
+        Ok((manifest, report))
     }
 
     /// Returns the manifest of `backup` with the ledger's current records.
@@ -218,6 +207,30 @@ impl VerifiedLedger<'_> {
             ..manifest
         })
     }
+}
+
+/// Writes `manifest`, and then deletes or verifies the blobs that have expired by it.
+async fn complete_backup(
+    backup: &BackupDirectory,
+    manifest: &BackupManifest,
+    retention: ResultRetention,
+    mut report: BackupReport,
+) -> Result<BackupReport> {
+    backup.write_manifest(manifest)?;
+
+    for name in backup.list_expiring_blobs().await? {
+        match retention {
+            _ if !manifest.is_expired(&name) => {}
+            // A round's pages are up to fifteen times as large as its results.
+            _ if name.directory.starts_with(COMMITMENTS) => backup.blobs.delete(&name).await?,
+            ResultRetention::RetainedRounds => backup.blobs.delete(&name).await?,
+            ResultRetention::All if backup.blobs.get(&name).await.is_err() => {
+                report.damaged_files.push(name)
+            }
+            ResultRetention::All => {}
+        }
+    }
+    Ok(report)
 }
 
 /// Merges the decisions of a ledger and of its backup, unless that would change a device of the ledger.

@@ -126,7 +126,9 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
                 ))?;
                 missing.extend(print_losses(report, &format!(" of the task {name}"))?);
             }
-            Err(error) => failures.push(format!("the task {name} was not copied: {error}")),
+            Err(error) => failures.push(format!(
+                "the task {name} was not copied completely: {error}"
+            )),
         }
     }
     if !missing.is_empty() {
