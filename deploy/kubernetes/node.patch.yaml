@@ -20,10 +20,10 @@ spec:
         seccompProfile:
           type: RuntimeDefault
       initContainers:
-        # The operator copies the host's directory to the volume through this container.
+        # The operator copies the host's directory to the volume through this container. A file `hold` keeps the node stopped.
         - name: wait-for-files
           image: onesum
-          command: [sh, -c, "trap 'exit 1' TERM; until test -d host; do sleep 1; done"]
+          command: [sh, -c, "trap 'exit 1' TERM; until test -d host && test ! -e hold; do sleep 1; done"]
           workingDir: /var/lib/onesum
           resources:
             requests: {cpu: 10m, memory: 64Mi}

@@ -12,12 +12,31 @@ import numpy as np
 import onesum
 import pytest
 
-from deployment import BASE_PORT, BINARY, REPOSITORY, edit_file, wait_for_listener, wait_until
+from deployment import (
+    BASE_PORT,
+    BINARY,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    edit_file,
+    wait_for_listener,
+    wait_until,
+)
 from pods import NAMESPACES, PodDeployment
 from proxies import start_haproxy
 
 EXTRA_PORT = BASE_PORT + 40
 EXTRA_URL = f"https://127.0.0.1:{EXTRA_PORT}"
+
+
+def test_a_held_pod_stays_in_its_init_container(tmp_path):
+    manifest = (REPOSITORY / "deploy/kubernetes/node.patch.yaml").read_text()
+    [script] = re.findall(r'command: \[sh, -c, "(.*)"\]', manifest)
+    (tmp_path / "host").mkdir()
+    (tmp_path / "hold").touch()
+    # The operator releases the pod during its first wait.
+    command = ["sh", "-c", f"sleep() {{ rm hold; }}; {script}"]
+    subprocess.run(command, cwd=tmp_path, check=True, timeout=TIMEOUT_SECONDS)
+    assert not (tmp_path / "hold").exists()
 
 
 def issue_certificate(deployment, path):
