@@ -1,8 +1,8 @@
-"""`onesum recover` on a deployment whose aggregators notice its halt one after another."""
+"""`onesum recover` and `onesum simulate` on a halted deployment."""
 
 from urllib.parse import urlsplit
 
-from deployment import FIRST_RECOVERED_ROUND
+from deployment import BINARY, FIRST_RECOVERED_ROUND, wait_until
 from proxies import HttpProxy
 
 
@@ -24,3 +24,23 @@ def test_recover_waits_for_an_aggregator_that_has_yet_to_notice_the_halt(create_
         deployment.run("recover", deployment.directory)
     assert not offers
     assert deployment.wait_for_round(FIRST_RECOVERED_ROUND) == FIRST_RECOVERED_ROUND
+
+
+def test_simulate_ends_with_the_reason_of_a_halt(create_deployment):
+    deployment = create_deployment().start_service()
+    scenario = deployment.root / "scenario.toml"
+    scenario.write_text("phone_count = 1\n[generator]\ntimeout_seconds = 3600\n")
+    command = [BINARY, "simulate", scenario, "--deployment", deployment.directory]
+    command += [f"--url={url}" for url in deployment.urls]
+    processes = [deployment.start_process("during", [*command, "--start-round=2"])]
+    wait_until(lambda: "waiting for round 2" in deployment.read_log("during"), "the run waits")
+    deployment.stop_nodes("enclave")
+    deployment.erase_data("enclave")
+    deployment.start_nodes("enclave")
+    deployment.wait_until_unready("onesum recover")
+    processes.append(deployment.start_process("after", command))
+
+    for name, process in zip(["during", "after"], processes, strict=True):
+        wait_until(lambda: process.poll() is not None, lambda: deployment.read_log(name))
+        assert process.returncode == 1
+        assert "the task is halted" in deployment.read_log(name)

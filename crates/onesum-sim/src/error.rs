@@ -59,6 +59,8 @@ pub enum SimulationError {
     },
     #[error("cannot close round {round}: {reason}")]
     Close { round: RoundNumber, reason: String },
+    #[error("the service reports that {0}")]
+    Halted(String),
     #[error("the run was interrupted")]
     Interrupted,
     #[error("cannot allocate an upload buffer: {0}")]

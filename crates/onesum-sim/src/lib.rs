@@ -17,6 +17,7 @@ mod closer;
 pub mod discrepancy;
 mod error;
 mod faults;
+mod halt;
 mod harness;
 pub mod history;
 mod observer;

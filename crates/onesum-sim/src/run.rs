@@ -20,6 +20,7 @@ use tokio_util::task::{AbortOnDropHandle, LocalPoolHandle};
 use crate::audit::PlainSums;
 use crate::closer::RoundCloser;
 use crate::faults::ReplyCorruptor;
+use crate::halt::HaltWatcher;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
 use crate::observer::EventLog;
@@ -133,6 +134,8 @@ pub async fn run_scenario(
         Generator::describe_process(options.shard, target.is_local()),
     );
 
+    // The hostile observer also checks the replicas of a halted task.
+    let halts = HaltWatcher::new(&target, scenario.deployment.aggregator_config.is_none())?;
     let starting = async {
         let resources = Resources::start(&scenario)?;
         let mut task = describe_first_task(&target, &options).await?;
@@ -152,7 +155,7 @@ pub async fn run_scenario(
             round_duration,
         ))
     };
-    let (mut runner, round_duration) = run_until_shutdown(&options, starting).await?;
+    let (mut runner, round_duration) = run_until_shutdown(&options, &halts, starting).await?;
     let opening_first_round = async {
         let driver = match scenario.tasks.count_created_tasks() {
             0 => None,
@@ -168,7 +171,8 @@ pub async fn run_scenario(
             find_first_opening(&runner, options.start_round).await?,
         ))
     };
-    let (driver, harness, opening) = run_until_shutdown(&options, opening_first_round).await?;
+    let (driver, harness, opening) =
+        run_until_shutdown(&options, &halts, opening_first_round).await?;
     let runner = Arc::new(runner);
     let harness = harness.map(|harness| harness.start(opening.round));
     let log = harness.as_ref().map(|harness| &harness.log);
@@ -201,7 +205,7 @@ pub async fn run_scenario(
         Ok(())
     };
     let running = async { tokio::try_join!(run_first_task, run_created_tasks) };
-    let result = run_until_shutdown(&options, running).await;
+    let result = run_until_shutdown(&options, &halts, running).await;
     if let Some(created_tasks) = &mut report.created_tasks {
         created_tasks.server = runner.read_counters().await.subtract(&start_counters);
     }
@@ -235,11 +239,16 @@ pub async fn run_scenario(
     Ok(report)
 }
 
+/// Also ends `work` at a halt.
 async fn run_until_shutdown<T>(
     options: &RunOptions,
+    halts: &HaltWatcher,
     work: impl Future<Output = Result<T, SimulationError>>,
 ) -> Result<T, SimulationError> {
-    (options.shutdown.run_until_cancelled(work).await).unwrap_or(Err(SimulationError::Interrupted))
+    tokio::select! {
+        result = options.shutdown.run_until_cancelled(work) => result.unwrap_or(Err(SimulationError::Interrupted)),
+        error = halts.wait_for_halt() => Err(error),
+    }
 }
 
 async fn describe_first_task(
