@@ -22,6 +22,9 @@ const ARRIVAL_DURATION: Duration = Duration::from_millis(750);
 /// What a typical device sends in that time. A larger upload counts only with this share of its bytes.
 const ARRIVAL_BYTES: f64 = 1e6;
 
+/// A task's earlier admissions fade with this time constant.
+const ADMISSION_MEMORY: Duration = Duration::from_secs(2);
+
 /// Identifies one start of a task at this node.
 pub(super) type ShareId = u64;
 
@@ -33,7 +36,9 @@ pub(super) struct Share {
     pub proven_capacity: usize,
     /// The uploads that are not complete, however old.
     pub arriving_count: usize,
-    /// The starts of those within [`ARRIVAL_DURATION`].
+    /// The faded count of admissions, as of the latest one, and the time of that.
+    admissions: (f64, Instant),
+    /// The starts of the arriving uploads within [`ARRIVAL_DURATION`].
     pub arrival_times: BTreeMap<UploadId, Instant>,
     /// When each upload that awaits its verdict became complete.
     pub completion_times: BTreeMap<UploadId, Instant>,
@@ -66,6 +71,10 @@ impl Share {
         (self.completion_times.values().next()).map_or(Duration::ZERO, |&time| now - time)
     }
 
+    pub fn record_admission(&mut self) {
+        self.admissions = (self.count_recent_admissions() + 1.0, Instant::now());
+    }
+
     pub fn record_verdict(&mut self) {
         self.verdict_times.push_back(Instant::now());
     }
@@ -74,6 +83,11 @@ impl Share {
         let old_count = (self.verdict_times).partition_point(|time| time.elapsed() > target);
         self.verdict_times.drain(..old_count);
         self.verdict_times.len()
+    }
+
+    fn count_recent_admissions(&self) -> f64 {
+        let (count, counted_at) = self.admissions;
+        count * (-counted_at.elapsed().div_duration_f64(ADMISSION_MEMORY)).exp()
     }
 
     fn count_uploads(&self) -> usize {
@@ -88,6 +102,7 @@ impl Shares {
             proven_capacity: (INITIAL_CAPACITY_BYTES / upload_size)
                 .clamp(MIN_WINDOW_SIZE, INITIAL_CAPACITY),
             arriving_count: 0,
+            admissions: (0.0, Instant::now()),
             arrival_times: BTreeMap::new(),
             completion_times: BTreeMap::new(),
             verdict_times: VecDeque::new(),
@@ -125,14 +140,29 @@ impl Shares {
 
     /// Whether task `id` is admitted to a full window of `window_size`. That never raises the largest
     /// task's uploads, so the window overflows only while that task's excess drains.
+    ///
+    /// A task whose uploads take long to send has many in progress at a low rate, so its rate counts too.
     pub fn is_below_equal_share(&mut self, id: ShareId, window_size: usize) -> bool {
-        let own_count = self.get_mut(id).count_uploads();
+        let count_admissions = |share: &Share| share.count_recent_admissions() as usize;
+        self.has_less_than_mean(id, window_size, Share::count_uploads)
+            || (self.has_less_than_mean(id, usize::MAX, count_admissions)
+                && 2.0 * self.get_mut(id).measure_occupancy(Instant::now()) < window_size as f64)
+    }
+
+    /// Compares the tasks by `count`, of whose total at most `max_total` is divided.
+    fn has_less_than_mean(
+        &mut self,
+        id: ShareId,
+        max_total: usize,
+        count: fn(&Share) -> usize,
+    ) -> bool {
+        let own_count = count(self.get_mut(id));
         let (mut task_count, mut total_count, mut max_count) = (usize::from(own_count == 0), 0, 0);
-        for count in self.by_id.values().map(Share::count_uploads) {
+        for count in self.by_id.values().map(count) {
             task_count += usize::from(count > 0);
             total_count += count;
             max_count = max_count.max(count);
         }
-        own_count + 1 < max_count && own_count * task_count < window_size.min(total_count)
+        own_count + 1 < max_count && own_count * task_count < max_total.min(total_count)
     }
 }

@@ -706,6 +706,39 @@ async fn a_task_that_overloads_the_node_keeps_no_other_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_task_that_overloads_the_node_keeps_out_no_slow_uploads_of_a_light_one() {
+    const UPLOAD_DURATION: Duration = Duration::from_secs(10);
+    let mut node = Node::new(1.0);
+    node.validation_rate = 80.0;
+    let light_task = node.admission.node.add_task(SMALL_UPLOAD_SIZE);
+    node.run(10).await;
+    let (mut refused_count, mut busy_refused_count) = (0, 0);
+    for _ in 0..60 * 20 {
+        busy_refused_count += node.run_steps(5).await.refused_count;
+        match light_task.try_admit(DEVICE_ID, 0) {
+            Ok(guard) => (node.arriving).push((Instant::now() + UPLOAD_DURATION, guard.unwrap())),
+            Err(_) => refused_count += 1,
+        }
+    }
+    assert!(busy_refused_count > 0);
+    assert!(refused_count <= 12, "{refused_count} of 1,200");
+    assert!(node.run(10).await.p99_seconds <= 3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_overloaded_tasks_with_long_uploads_keep_the_queue_short() {
+    let mut node = Node::with_large_uploads().with_tasks(2);
+    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
+    (node.batch_size, node.commit_seconds) = (Some(16), 0.3);
+    node.run(60).await;
+    let totals = node.run(100).await;
+    assert!(
+        totals.verdict_rate > 0.9 * node.validation_rate && totals.p99_seconds <= 3.0,
+        "{totals:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_task_does_not_limit_another() {
     let mut node = Node::new(0.3);
     let stalled_task = node.admission.node.add_task(SMALL_UPLOAD_SIZE);

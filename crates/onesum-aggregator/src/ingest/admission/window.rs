@@ -114,6 +114,7 @@ impl Window {
         let share = self.shares.get_mut(share_id);
         share.arrival_times.insert(self.next_id, Instant::now());
         share.arriving_count += 1;
+        share.record_admission();
         self.backlog.add_arrival(self.next_id);
         self.next_id
     }
