@@ -14,7 +14,11 @@
 | HAProxy | 45 | 6 | 20 |
 | nginx | 45 | 7 | |
 
-**What remains.** Each device first loses about 11 s. A load balancer hashes a new route to the same one of three aggregators a third of the time, and the stall timeout doubles, so about one device in nine needs over a minute.
-An upload without a group keeps its route through such stalls, as in 0.5.0, since its prefix can be large. That is a [known issue](../../README.md#known-issues).
+**The last devices.** A load balancer hashes a new route to the same one of three aggregators a third of the time, and the stall timeout doubled, so about one device in nine needed over a minute.
+A grouped upload's first four stalls now keep the first timeout. Behind HAProxy, 0 of 45 devices then lacked a receipt after 60 s, in one run. Each device still loses about 11 s for each route that fails.
 
-**Test.** `a_group_leaves_an_aggregator_that_gets_no_body`, and the two tests whose names start with `a_group_s_route_changes`.
+The same for uploads without a group failed `a_slow_link_finishes_when_a_load_balancer_hides_its_progress`, with 7 sends instead of 3. So their timeout still doubles. A grouped upload pays those four sends behind such a balancer, but has at most 2 MiB.
+
+**Uploads without a group** kept their route through such stalls, as in 0.5.0. They now change it after a send that leaves no prefix, and after three that add nothing to one, since a prefix can be large. That was tested only against the mock service.
+
+**Test.** `a_group_leaves_an_aggregator_that_gets_no_body`, and the two tests whose names start with `a_group_s_route_changes`; `a_group_tries_five_routes_within_a_minute` and `an_upload_without_a_group_changes_its_route_after_sends_without_progress`.

@@ -102,7 +102,7 @@ pub(crate) struct Cursor {
     /// The refusals as `overloaded`.
     #[serde(default)]
     pub(crate) overload_count: u32,
-    /// The sends that got `unavailable`, and the calls of [`Self::leave_group`]. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    /// The sends that got `unavailable` or stalled, and the calls of [`Self::leave_group`]. With `overload_count`, it gives [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
     #[serde(default)]
     pub(crate) unavailable_count: u32,
     /// The upload's [`GROUP_HEADER`](onesum_client::GROUP_HEADER).
@@ -114,6 +114,9 @@ pub(crate) struct Cursor {
     /// The URL's index and the range of the latest send, until a reply shows what arrived of it.
     #[serde(default)]
     last_send: Option<(usize, Range<u64>)>,
+    /// The route of that send.
+    #[serde(default)]
+    send_route: u32,
     /// Whether the request sends only the last byte, to learn whether the whole body would be refused.
     #[serde(default)]
     pub(crate) is_admission_probe: bool,
@@ -179,6 +182,7 @@ impl Cursor {
             is_first_request: false,
             overload_count: 0,
             unavailable_count: 0,
+            send_route: 0,
             group_number: None,
             spent_bytes: 0,
             last_send: None,
@@ -282,6 +286,12 @@ impl Cursor {
     pub(crate) fn record_send(&mut self, range: Range<u64>) {
         self.spent_bytes = (self.spent_bytes).saturating_add(range.end.saturating_sub(range.start));
         self.last_send = Some((self.get_url_index(), range));
+        self.send_route = self.compute_route();
+    }
+
+    /// Returns the value of [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    pub(crate) fn compute_route(&self) -> u32 {
+        self.overload_count.saturating_add(self.unavailable_count)
     }
 
     /// Records that the current URL holds `byte_count` bytes of the upload. A send that advanced its
@@ -293,9 +303,12 @@ impl Cursor {
             if byte_count > range.start {
                 let unsent_bytes = range.end.saturating_sub(byte_count + LOST_BYTES_PER_SEND);
                 self.spent_bytes = self.spent_bytes.saturating_sub(unsent_bytes);
+                self.get_policy().record_advancing_send();
                 self.record_progress();
-            } else {
-                self.leave_group();
+            } else if self.compute_route() == self.send_route {
+                let is_grouped = self.group_number.is_some();
+                let step = self.get_policy().count_stalled_send(byte_count, is_grouped);
+                self.unavailable_count = self.unavailable_count.saturating_add(step.into());
             }
         }
         self.record_prefix(byte_count);

@@ -485,9 +485,7 @@ impl Participant {
             round: ticket.round,
             is_lookup: offset.is_none(),
         };
-        let route = cursor
-            .overload_count
-            .saturating_add(cursor.unavailable_count);
+        let route = cursor.compute_route();
         let headers = ticket
             .build_headers(offset.unwrap_or(0))
             .into_iter()

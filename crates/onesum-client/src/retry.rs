@@ -55,6 +55,10 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// Consecutive broken sends that one aggregator gets before an upload moves to another.
 const MAX_SENDS_WITHOUT_PROGRESS: u32 = 3;
 
+/// For a grouped upload, this many stalled sends in a row are put down to their routes, and do not lengthen the
+/// timeout. A load balancer gives a new route the same one of three aggregators a third of the time.
+const MAX_ROUTES_WITH_FIRST_TIMEOUT: u32 = 4;
+
 /// The least time between two runs of an operation during an outage.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -78,6 +82,9 @@ pub struct RetryPolicy {
     paused_until: Duration,
     /// Sends in a row that added nothing to an upload's prefix.
     broken_send_count: u32,
+    /// The same, but only those after which the aggregator reported its prefix.
+    #[serde(default)]
+    stalled_send_count: u32,
     /// Whether the transfer ends once every URL has been tried, since it only awaits a confirmation.
     #[serde(default)]
     is_confirming: bool,
@@ -141,6 +148,7 @@ impl RetryPolicy {
             first_overload_at: None,
             paused_until: Duration::ZERO,
             broken_send_count: 0,
+            stalled_send_count: 0,
             is_confirming: false,
         }
     }
@@ -297,6 +305,23 @@ impl RetryPolicy {
         self.broken_send_count =
             self.broken_send_count.wrapping_add(1) % MAX_SENDS_WITHOUT_PROGRESS;
         self.broken_send_count != 0
+    }
+
+    /// Records that a send added nothing to the `prefix_bytes` that the current URL then reported. Returns whether
+    /// the upload changes its route through a load balancer, and so gives up that prefix.
+    ///
+    /// An aggregator can pass its checks but get no bodies. A grouped upload is small, so its prefix is worth little.
+    pub fn count_stalled_send(&mut self, prefix_bytes: u64, is_grouped: bool) -> bool {
+        self.stalled_send_count = self.stalled_send_count.saturating_add(1);
+        if is_grouped && self.stalled_send_count <= MAX_ROUTES_WITH_FIRST_TIMEOUT {
+            self.urls[self.url_index].timeout_count = 0;
+        }
+        is_grouped || prefix_bytes == 0 || self.stalled_send_count >= MAX_SENDS_WITHOUT_PROGRESS
+    }
+
+    /// Records that a send added to the prefix at its aggregator, which may be shorter than an earlier one.
+    pub fn record_advancing_send(&mut self) {
+        self.stalled_send_count = 0;
     }
 
     /// Restarts the timeout, unless the caller has lowered it. Only an open round refuses an upload as

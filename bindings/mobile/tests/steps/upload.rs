@@ -347,6 +347,21 @@ fn prepare_large_upload() -> (App, HttpRequest) {
 }
 
 #[test]
+fn a_large_upload_changes_its_route_after_three_sends_that_add_nothing_to_its_prefix() {
+    let mut app = App::create_with_size(300_000);
+    app.config.urls.truncate(1);
+    enrol_participant(&app.launch(), &app.fixture);
+    let update = vec![1; app.launch().get_task().dimension as usize];
+    let mut upload = expect_request(app.prepare(ROUND, &update));
+    // The first send leaves the prefix.
+    for send_index in 0..=3 {
+        let lookup = expect_request(app.fail(&upload));
+        upload = expect_request(app.reply(&lookup, report_prefix(1_000)));
+        assert_eq!(upload.headers.contains_key(ROUTE_HEADER), send_index == 3);
+    }
+}
+
+#[test]
 fn unavailable_changes_the_route() {
     let (app, upload) = prepare_large_upload();
     let lookup = expect_request(app.reply(&upload, build_problem(ErrorCode::Unavailable)));

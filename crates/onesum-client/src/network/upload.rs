@@ -96,7 +96,7 @@ struct Uploader<'a> {
     device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
     group: Option<UploadGroup>,
-    /// The URL index and the offset of a grouped upload's last send, until a reply shows what arrived of it.
+    /// The URL index and the offset of the last send, until a reply shows what arrived of it.
     last_send: Option<(usize, u64)>,
     /// Whether the next send has only the last byte.
     needs_admission_probe: bool,
@@ -280,6 +280,22 @@ impl Uploader<'_> {
         self.routes[url_index] += u32::from(self.group.is_some());
     }
 
+    /// Judges the last send by the `prefix_bytes` that `url_index` holds. Returns whether the route has changed.
+    fn update_route(&mut self, url_index: usize, prefix_bytes: u64) -> bool {
+        let Some((_, start)) = (self.last_send.take()).filter(|&(index, _)| index == url_index)
+        else {
+            return false;
+        };
+        let policy = &mut self.failover.policy;
+        if prefix_bytes > start {
+            policy.record_advancing_send();
+            return false;
+        }
+        let changes_route = policy.count_stalled_send(prefix_bytes, self.group.is_some());
+        self.routes[url_index] += u32::from(changes_route);
+        changes_route
+    }
+
     fn is_budget_spent(&self) -> bool {
         self.spent_bytes >= compute_send_budget(self.upload.body.len())
     }
@@ -348,14 +364,12 @@ impl Uploader<'_> {
             self.longest_prefixes[url_index] = offset;
             self.failover.policy.record_longer_prefix();
         }
-        if (self.last_send.take())
-            .is_some_and(|(index, start)| index == url_index && offset <= start)
-        {
+        // A new route may reach an aggregator without the prefix.
+        if self.update_route(url_index, offset) && (offset > 0 || self.group.is_some()) {
             if matches!(request, NextRequest::Send { .. }) {
                 (self.failover).delay_url(parse_error(reply.status, &reply.body), None);
             }
             // The failed send has delayed this URL, so the lookup goes to another.
-            self.leave_group(url_index);
             self.prefix_holder = None;
             return NextRequest::LookUp;
         }
@@ -403,7 +417,7 @@ impl Uploader<'_> {
         let code =
             (result.as_ref().ok()).and_then(|reply| self.record_send_reply(url_index, reply));
         let has_new_route = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable));
-        self.last_send = (self.group.is_some() && !has_new_route).then_some((url_index, offset));
+        self.last_send = (!has_new_route).then_some((url_index, offset));
         if code != Some(ErrorCode::Overloaded) {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
             if progress.is_sustained() {

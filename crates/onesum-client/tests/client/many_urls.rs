@@ -291,11 +291,7 @@ async fn a_group_s_route_changes_after_each_send_without_progress_and_each_faile
     }
 }
 
-/// Known issue: Behind a load balancer, an upload to a busy task or of over 2 MiB stays at an aggregator that passes its
-/// checks but receives no bodies, as on a path that drops large packets. Those devices get no receipt.
-/// Remedy: Stop that aggregator, or repair its path.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the upload kept its route")]
 async fn an_upload_without_a_group_changes_its_route_after_sends_without_progress() {
     let Scenario { mock, upload } = Scenario::new(0);
     mock.inject_times("PUT", 3, Fault::StallUploadAfter { chunk_count: 0 });
@@ -303,8 +299,17 @@ async fn an_upload_without_a_group_changes_its_route_after_sends_without_progres
     client.upload(&upload).await.unwrap();
     let sends = mock.list_requests("PUT");
     assert_eq!(sends.len(), 4);
-    assert!(
-        sends[3].headers.contains_key("onesum-route"),
-        "known issue: the upload kept its route"
-    );
+    assert_eq!(sends[3].headers["onesum-route"], "3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_tries_five_routes_within_a_minute() {
+    let Scenario { mock, upload } = Scenario::new(1);
+    mock.inject_times("PUT", 4, Fault::StallUploadAfter { chunk_count: 0 });
+    let client = mock.build_client(1);
+    mock.prime_client(&client).await;
+    let started_at = Instant::now();
+    client.upload(&upload).await.unwrap();
+    let duration = started_at.elapsed();
+    assert!(duration < Duration::from_secs(60), "{duration:?}");
 }
