@@ -20,11 +20,21 @@ const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub struct ConnectionHandle(pub(crate) Arc<Activity>);
 
 impl ConnectionHandle {
-    /// Reserves the connection for a long poll or a download, until that response ends. Returns
+    /// Reserves the connection for a download, until that response ends. Returns
     /// `false` if that would leave too few connections for uploads; then refuse the request.
     #[must_use]
     pub fn try_start_long_response(&self) -> bool {
-        let Some(_admission) = self.0.evictor.try_admit_long_response() else {
+        self.try_reserve_connection(true)
+    }
+
+    /// The same for a long poll, which also leaves some connections for downloads.
+    #[must_use]
+    pub fn try_start_long_poll(&self) -> bool {
+        self.try_reserve_connection(false)
+    }
+
+    fn try_reserve_connection(&self, is_download: bool) -> bool {
+        let Some(_admission) = self.0.evictor.try_admit_long_response(is_download) else {
             return false;
         };
         self.0.set_class(LongResponse);

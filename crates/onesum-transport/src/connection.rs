@@ -311,11 +311,17 @@ mod tests {
             let poll_event = CancellationToken::new();
             let event = poll_event.clone();
             let wait_for_event = async move |Extension(connection): Extension<ConnectionHandle>| {
-                if !connection.try_start_long_response() {
+                if !connection.try_start_long_poll() {
                     return StatusCode::SERVICE_UNAVAILABLE;
                 }
                 event.cancelled().await;
                 StatusCode::OK
+            };
+            let send_model = async |connection: Extension<ConnectionHandle>| match connection
+                .try_start_long_response()
+            {
+                true => (StatusCode::OK, vec![0u8; 1 << 20]),
+                false => (StatusCode::SERVICE_UNAVAILABLE, Vec::new()),
             };
             let receive_upload = async |connection: Extension<ConnectionHandle>, body: Body| {
                 connection.start_upload();
@@ -325,6 +331,7 @@ mod tests {
                 router: Router::new()
                     .route("/upload", put(receive_upload))
                     .route("/refusal", put(async || StatusCode::SERVICE_UNAVAILABLE))
+                    .route("/model", get(send_model))
                     .route("/poll", get(wait_for_event))
                     .route("/download", get(async || vec![0u8; 1 << 20])),
                 acceptor: None,
@@ -429,6 +436,19 @@ mod tests {
                 (expected_poll_count - 500, 0)
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_polls_leave_a_sixteenth_of_the_slots_for_downloads() {
+        let server = TestServer::new();
+        let _polls = server.open_connections(MAX_CONNECTIONS, LONG_POLL).await;
+        let mut downloads = server
+            .open_connections(200, b"GET /model HTTP/1.1\r\n\r\n")
+            .await;
+        assert_eq!(
+            count_replies(&mut downloads, StatusCode::OK),
+            MAX_CONNECTIONS / 16
+        );
     }
 
     #[tokio::test(start_paused = true)]

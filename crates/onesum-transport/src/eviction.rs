@@ -112,9 +112,11 @@ impl EvictionQueue {
     }
 
     /// Long responses always get a quarter of the slots. They get more while, with the uploads, they
-    /// leave a quarter for new connections.
-    fn has_room_for_long_response(&self) -> bool {
-        let response_count = self.lock_class(LongResponse).len();
+    /// leave a quarter for new connections. Downloads get a further sixteenth, or the devices that wait for one
+    /// task's outcome would keep all others from their models.
+    fn has_room_for_long_response(&self, is_download: bool) -> bool {
+        let extra_count = usize::from(is_download) * self.max_connections / 16;
+        let response_count = (self.lock_class(LongResponse).len()).saturating_sub(extra_count);
         let upload_count = self.lock_class(Uploading).len();
         response_count < self.count_protected_long_responses()
             || response_count + upload_count < self.max_connections - self.max_connections / 4
@@ -163,9 +165,11 @@ impl Evictor {
 
     /// Returns a guard if one more long response fits. Join its class before dropping the guard, or
     /// concurrent requests could all take the last slot.
-    pub(crate) fn try_admit_long_response(&self) -> Option<MutexGuard<'_, ()>> {
+    pub(crate) fn try_admit_long_response(&self, is_download: bool) -> Option<MutexGuard<'_, ()>> {
         let guard = self.queue.long_response_admission.lock();
-        self.queue.has_room_for_long_response().then_some(guard)
+        self.queue
+            .has_room_for_long_response(is_download)
+            .then_some(guard)
     }
 }
 

@@ -99,10 +99,12 @@ impl Downloads {
             .is_none_or(|head| round >= head.pending_round());
         if is_pending && !max_wait.is_zero() {
             // Each return costs a TLS handshake, so a refused device waits as long as it would have here.
-            start_long_response(connection).map_err(|error| RequestError {
-                retry_after: Some(max_wait.max(Duration::from_secs(1))),
-                ..error
-            })?;
+            reserve_connection(connection, ConnectionHandle::try_start_long_poll).map_err(
+                |error| RequestError {
+                    retry_after: Some(max_wait.max(Duration::from_secs(1))),
+                    ..error
+                },
+            )?;
         }
         let head = self.wait_until_finished(round, max_wait).await?;
         Ok(apply_storage_timeout(self.archive.load_outcome(&head, round)).await??)
@@ -260,9 +262,16 @@ impl Downloads {
     }
 }
 
-/// A request has no connection if the router is called without a server.
 pub(crate) fn start_long_response(connection: Option<&ConnectionHandle>) -> RequestResult<()> {
-    if connection.is_none_or(ConnectionHandle::try_start_long_response) {
+    reserve_connection(connection, ConnectionHandle::try_start_long_response)
+}
+
+/// A request has no connection if the router is called without a server.
+fn reserve_connection(
+    connection: Option<&ConnectionHandle>,
+    try_start: fn(&ConnectionHandle) -> bool,
+) -> RequestResult<()> {
+    if connection.is_none_or(try_start) {
         return Ok(());
     }
     let detail = "long polls and downloads hold their share of the aggregator's max_connections";
