@@ -6,7 +6,7 @@
 
 **Cause.** It cancelled the request for an outcome after 30 s, to read the schedule again. Each attempt then began anew at the cache.
 
-**Fix.** Once the schedule shows that the round is final, the request has 15 minutes.
+**Fix.** Once the schedule shows that the round is final, the request has 15 minutes. That time doubles after each expiry, since `retry_timeout` can be longer still.
 
 **Cost.** The first round after the cache fails is late by up to 30 s and one `retry_timeout`.
 

@@ -113,6 +113,8 @@ def test_a_trainer_falls_back_from_a_cache_that_it_retries_for_long(
 ) -> None:
     """The trust file has the schema, so the outcome is the first request to the cache."""
     monkeypatch.setattr(onesum.trainer, "_SCHEDULE_INTERVAL_SECONDS", 0.5)
+    # The trainer's first wait for a final outcome is shorter than `retry_timeout` too.
+    monkeypatch.setattr(onesum.trainer, "_FINAL_OUTCOME_TIMEOUT_SECONDS", 1.0)
     with (
         onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster,
         socket.socket() as closed_port,

@@ -44,6 +44,7 @@ _MAX_LEAD_ROUND_COUNT = 8
 _SCHEDULE_INTERVAL_SECONDS = 30.0
 
 # An outcome that exists needs no wait, but its download may first retry a failed cache for `retry_timeout`.
+# That may be longer, so this doubles after each expiry.
 _FINAL_OUTCOME_TIMEOUT_SECONDS = 900.0
 
 # A new lineage waits this long for another trainer to give a model to a round before its first.
@@ -117,6 +118,7 @@ class Trainer:
         }
         # The open round, and since when it has had no model.
         self._idle_round: tuple[int, float] | None = None
+        self._final_outcome_timeout = _FINAL_OUTCOME_TIMEOUT_SECONDS
         self._curves = None if tensorboard_directory is None else CurveWriter(tensorboard_directory)
         self._published_files = PublishedFiles(Path(state_directory).absolute() / "published")
         self._lineage = Lineage(state_directory, schema, trust, initial_model, optimizer, settings)
@@ -283,8 +285,13 @@ class Trainer:
             _LOGGER.warning(
                 "onesum.Trainer cannot publish, and records round %d: %r", number, error
             )
-        timeout = _FINAL_OUTCOME_TIMEOUT_SECONDS if is_final else _SCHEDULE_INTERVAL_SECONDS
-        return self._lineage.record_round(client, number, timeout, self._reshape_model)
+        timeout = self._final_outcome_timeout if is_final else _SCHEDULE_INTERVAL_SECONDS
+        try:
+            return self._lineage.record_round(client, number, timeout, self._reshape_model)
+        except WaitTimeoutError:
+            if is_final:
+                self._final_outcome_timeout *= 2
+            raise
 
     def _start_lineage(self, schedule: Schedule | SimulatedSchedule) -> int:
         """Records and returns the first round."""
