@@ -11,7 +11,6 @@ import pytest
 from deployment import BINARY
 from supervised import SERVER_ROLES, SupervisedDeployment, format_hosts
 
-HOSTS = format_hosts(3 * [SERVER_ROLES] + 6 * [["enclave"]] + [["enrolment"]], "127.12.1")
 ARRIVAL_INTERVAL_SECONDS = 0.2
 # The backups of the authority's directory and of the ledger, which follow a change of the roster.
 BACKUP_STEP_COUNT = 2
@@ -50,8 +49,11 @@ def change_every_key(deployment):
     deployment.wait_until_healthy()
 
 
-def test_a_round_outlasts_the_rotations_of_separate_hosts(create_deployment):
-    deployment = create_deployment(hosts=HOSTS, deployment_type=SupervisedDeployment)
+@pytest.mark.parametrize("replica_count", [4, 6])
+def test_a_round_outlasts_the_rotations_of_separate_hosts(create_deployment, replica_count):
+    roles = 3 * [SERVER_ROLES] + replica_count * [["enclave"]] + [["enrolment"]]
+    hosts = format_hosts(roles, f"127.12.{100 + replica_count}")
+    deployment = create_deployment(hosts=hosts, deployment_type=SupervisedDeployment)
     cohort, is_finished = deployment.start_service().fill_round(), threading.Event()
 
     def add_members():

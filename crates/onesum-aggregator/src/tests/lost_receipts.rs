@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode, Problem};
 use onesum_protocol::{Device, DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
+use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
 
@@ -18,6 +19,15 @@ const REQUEST_KINDS: [RequestKind; 3] = [
     RequestKind::Upload,
     RequestKind::Witness,
 ];
+
+/// What a reboot reverts to the snapshot.
+#[derive(Clone, Copy, PartialEq)]
+enum RevertScope {
+    Ledger,
+    /// The stores then lack the snapshot's checkpoint, which a later commit has deleted.
+    LedgerAndReplicas,
+    AllDisks,
+}
 
 async fn present_receipt(
     cluster: &Cluster,
@@ -51,7 +61,7 @@ async fn obtain_receipt(cluster: &Cluster, node: &TestNode) -> (Receipt, Device)
 /// from after it: of the open round and of the next. The device holds the first of those two.
 async fn reboot_on_snapshot(
     cluster: &Cluster,
-    reverts_replicas: bool,
+    scope: RevertScope,
 ) -> (TestNode, [Receipt; 3], Device) {
     let replicas = &cluster.enclave.replicas;
     let stop_node = async |node| {
@@ -72,29 +82,38 @@ async fn reboot_on_snapshot(
     stop_node(node).await;
 
     cluster.ledger.restore_snapshot(&snapshot);
-    if reverts_replicas {
-        // The next commit has deleted the snapshot's checkpoint, without which a node takes no upload.
+    if scope == RevertScope::AllDisks {
         (cluster.stores.iter().zip(&volumes))
             .for_each(|(store, volume)| store.restore_snapshot(volume));
     }
     for (replica, disk) in replicas.iter().zip(&disks) {
-        if reverts_replicas {
+        if scope != RevertScope::Ledger {
             replica.roll_back(disk);
         }
         replica.reboot();
     }
-    (
-        cluster.start_node().await,
-        [kept, of_open_round, of_next_round],
-        device,
-    )
+    let node = cluster.spawn_node().await;
+    wait_until_async("the node has checked the checkpoints", async || {
+        node.get("/readyz").await.err().is_none_or(|problem| {
+            scope == RevertScope::LedgerAndReplicas && problem.detail.contains("lost a checkpoint")
+        })
+    })
+    .await;
+    (node, [kept, of_open_round, of_next_round], device)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_authentic_receipt_that_the_ledger_and_the_replicas_lack_halts_with_any_request() {
-    for (kind, receipt_index) in REQUEST_KINDS.into_iter().zip([1, 1, 2]) {
+    for (scope, kind, receipt_index) in [
+        (RevertScope::AllDisks, RequestKind::Confirmation, 1),
+        (RevertScope::AllDisks, RequestKind::Upload, 1),
+        (RevertScope::AllDisks, RequestKind::Witness, 2),
+        // A node without the checkpoint takes no upload.
+        (RevertScope::LedgerAndReplicas, RequestKind::Confirmation, 1),
+        (RevertScope::LedgerAndReplicas, RequestKind::Witness, 2),
+    ] {
         let cluster = Cluster::new(2);
-        let (node, receipts, _) = reboot_on_snapshot(&cluster, true).await;
+        let (node, receipts, _) = reboot_on_snapshot(&cluster, scope).await;
         let lost = &receipts[receipt_index];
         let forged = Signed::sign(lost.statement, &SigningKey::generate());
         let reply = present_receipt(&cluster, &node, kind, &forged).await;
@@ -117,7 +136,7 @@ async fn an_authentic_receipt_that_the_ledger_and_the_replicas_lack_halts_with_a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_that_only_the_ledger_lacks_halts_nothing() {
     let cluster = Cluster::new(2);
-    let (node, receipts, _) = reboot_on_snapshot(&cluster, false).await;
+    let (node, receipts, _) = reboot_on_snapshot(&cluster, RevertScope::Ledger).await;
     for receipt in &receipts {
         for kind in REQUEST_KINDS {
             (present_receipt(&cluster, &node, kind, receipt).await).unwrap();

@@ -212,15 +212,20 @@ async fn retry_after_is_honoured() {
         .mock
         .inject_times("PUT", 7, Fault::Reject(ErrorCode::Overloaded, Some(5)));
     scenario.time_upload(2).await;
+    // Seven refusals, one accepted request, and its body.
+    assert_eq!(scenario.mock.count_requests("PUT"), 9);
+    let mut attempt_count = 0;
     for pattern in ["PUT node0", "PUT node1"] {
         let mut requests = scenario.mock.list_requests(pattern);
         // The body follows the request that was not refused.
         requests.dedup_by_key(|request| request.headers.get("onesum-route").cloned());
+        attempt_count += requests.len();
         assert!(requests.len() >= 2);
         for pair in requests.windows(2) {
             assert!(pair[1].sent_at - pair[0].sent_at >= Duration::from_secs(5));
         }
     }
+    assert_eq!(attempt_count, 8);
 }
 
 /// Refuses every upload, and keeps its body as an HTTP stack does that is still sending.
