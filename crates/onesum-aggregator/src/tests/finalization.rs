@@ -80,10 +80,15 @@ async fn the_checkpoint_of_a_lost_node_survives_the_loss_of_each_store_in_turn()
     let directory = locate_checkpoint(RoundNumber::FIRST, checkpoint)
         .name
         .directory;
+    // A leader that misses this page reads the batch files, which these disks lose, and closes the round.
+    wait_for_value(async || (cluster.count_blobs("commitments").await == 3).then_some(())).await;
     crash(node).await;
     let node = cluster.start_node().await;
-    // Otherwise the leader may read a batch file that these disks lose, and close the round.
-    wait_for_value(async || (cluster.count_blobs("commitments").await == 3).then_some(())).await;
+    wait_for_value(async || {
+        let mut calls = node.faults.take_calls().into_iter();
+        calls.find(|call| call.matches(CallKind::ListBlobs, "commitments"))
+    })
+    .await;
     for index in 0..cluster.stores.len() {
         cluster.replace_disk(index).await;
         wait_for_value(async || (cluster.count_blobs(&directory).await >= 2).then_some(())).await;
