@@ -294,8 +294,11 @@ pub fn find_activate_command(output: &str) -> String {
 
 /// Leaves `directory` as a new disk would be.
 pub fn empty_directory(directory: &Path) {
-    fs::remove_dir_all(directory).unwrap();
-    fs::create_dir(directory).unwrap();
+    // A running node may finish a write during the removal.
+    while let Err(error) = fs::remove_dir_all(directory) {
+        assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+    }
+    fs::create_dir_all(directory).unwrap();
 }
 
 /// Runs `etcdctl` in the directory of the etcd member `name`, against that member and with its
