@@ -268,6 +268,23 @@ def test_unusable_arguments_and_directories_are_refused(tmp_path: Path) -> None:
         onesum.Trainer(onesum.Simulation(other_schema, 1), other_schema, state_directory=tmp_path)
 
 
+def test_a_sum_whose_write_failed_is_not_counted(tmp_path: Path) -> None:
+    """Earlier configurations make the manifest the only file of the step that exceeds the size limit."""
+    max_file_size = 1 << 20
+    for settings in ("x" * max_file_size, ""):
+        onesum._native.Lineage(tmp_path, SCHEMA, None, onesum.ModelFile(MODEL), None, settings)
+    trainer = create_trainer(tmp_path)
+    model = trainer.run(1)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_size, limits[1]))
+    try:
+        with pytest.raises(onesum.FileError, match=r"lineage\.json"):
+            trainer.run(2)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (trainer.sum_count, trainer.run(1).digest) == (1, model.digest)
+
+
 def test_a_step_whose_write_failed_gives_no_model_to_publish(tmp_path: Path) -> None:
     """The settings make the manifest the only file of the step that exceeds the size limit."""
     model, max_file_size = onesum.ModelFile(MODEL), 1 << 20

@@ -286,6 +286,7 @@ impl Training {
             self.replay.current.clone(),
             self.replay.pending_reshapes.clone(),
         );
+        let recorded_progress = (self.sum_count(), self.next_round());
         let mean = self.replay.apply_event(&event)?;
         let model_digest = self.model().digest();
         self.manifest.steps.push(Step {
@@ -296,6 +297,7 @@ impl Training {
         if let Err(error) = self.replay.archive.write_manifest(&self.manifest) {
             // A restart would not know the step's models, and would skip each round that was trained on one.
             (self.replay.current, self.replay.pending_reshapes) = recorded_files;
+            (self.replay.state.sum_count, self.replay.state.next_round) = recorded_progress;
             self.has_unrecorded_step = true;
             return Err(error.into());
         }
