@@ -161,10 +161,13 @@ def test_a_failed_replacement_leaves_the_task_on_its_only_store(create_deploymen
     deployment.stop_nodes("enclave-0", "enclave-1")
     deployment.expect_refusal(replacement, "a quorum of enclave replicas")
     deployment.start_nodes("enclave")
+    deployment.expect_refusal(replacement, "the only store of the archive")
+    deployment.stop_nodes("store-1")
     resource.prlimit(server.pid, resource.RLIMIT_FSIZE, (0, 0))
     deployment.expect_refusal(replacement, f"cannot label store-1 at {url}")
     server.kill()
 
+    deployment.start_nodes("store-1")
     assert deployment.run_admin("configure") == original_map
     deployment.start_service().publish_round(cohort)
 
