@@ -55,3 +55,5 @@ Repeated runs of every suite at a load of 400 then found two tests that acted be
 |---|---|---|
 | `the_double_vote_of_two_rolled_back_replicas_is_caught` | The checker reported the second key without naming the outcome | An observer had recorded the first outcome before the aggregators were killed |
 | `a_copy_from_before_the_first_start_uses_the_store_only_after_set_store` | The copy called the original's round a gap | The original had archived its genesis and its certificate, which happens in the background. It was stopped 0.5 s after the outcome |
+
+Seed 1758 failed with "the task already has this spec". Its script drew the task's present dimension for a reshape, which happens once in 2,000 draws. It now accepts that refusal if, and only if, the dimension is the present one.

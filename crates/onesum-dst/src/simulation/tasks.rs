@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use onesum_admin::{Admin, AdminError};
-use onesum_client::{Client, RequestError, TaskOptions};
+use onesum_client::{Client, ClientError, RequestError, TaskOptions, TaskOptionsError};
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::catalogue::{TaskEntry, TaskPhase};
 use onesum_protocol::{Document, MIN_MEMBER_COUNT, Receipt, RoundNumber, TaskId};
@@ -202,8 +202,18 @@ impl<'a> TaskRunner<'a> {
                 client.create_task(name, &options, key).await
             }
             TaskChange::Reshape { selector } => {
-                let task_id = self.select_task(selector)?.to_string();
-                match client.reshape_task(&task_id, &options, key).await {
+                let task_id = self.select_task(selector)?;
+                let has_dimension = self.state.checker.list_entries().any(|entry| {
+                    let dimension = client.trust().describe_latest_spec(entry).dimension;
+                    entry.task_id == task_id && Some(dimension) == options.dimension
+                });
+                match client
+                    .reshape_task(&task_id.to_string(), &options, key)
+                    .await
+                {
+                    Err(ClientError::TaskOptions(TaskOptionsError::NoChange)) if has_dimension => {
+                        return None;
+                    }
                     // An earlier reshape is pending.
                     Err(error) if error.code() == Some(ErrorCode::TaskConflict) => return None,
                     result => result,
