@@ -55,7 +55,7 @@ After the loss of every host, the operator's files are the same whether or not a
 | A change waits for the next backup | That refuses work in every deployment |
 | The delegate keeps the certified state, and `recover` asks for it first | Chosen. It changes no format, and the recovery's first round has the right spec. |
 
-`recover` asks whenever no replica has a state, since it cannot tell a surviving ledger from a reverted one. No signature covers a record, so a delegate's history supplies only the records under its name prefix.
+`recover` asks unless `n - q + 1` replicas have kept their state, since fewer can all have missed a change, and it cannot tell a surviving ledger from a reverted one. No signature covers a record, so a delegate's history supplies only the records under its name prefix.
 A history that cannot be written gives a warning, because a key on a read-only mount must keep working. The owners then have to ask that delegate.
 
 ## What remains

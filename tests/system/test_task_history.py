@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import onesum
 import pytest
 
@@ -9,6 +10,7 @@ from deployment import (
     DIMENSION,
     FIRST_RECOVERED_ROUND,
     TIMEOUT_SECONDS,
+    Deployment,
     PromiseViolation,
     empty_directory,
     find_commands,
@@ -275,6 +277,99 @@ def test_a_recovery_waits_for_each_delegate_and_keeps_its_changes(start_deployme
     [raised] = [task for task in tasks if task["name"] == "raised"]
     assert (raised["min_member_count"], raised["first_round"]) == (1500, 9)
     assert deployment.submit_update("raised")[2].round_number == FIRST_RECOVERED_ROUND
+
+
+def list_task_states(deployment):
+    tasks = json.loads(deployment.run("task", "list", deployment.directory, "--json"))
+    return {task["name"]: task["state"] for task in tasks}
+
+
+def create_schema_task(deployment, key_path, name, value_count):
+    arrays = {"w": np.zeros(value_count, np.float32)}
+    schema = onesum.Schema(arrays, clip=1, max_weight=1, noise_multiplier=0)
+    client = onesum.Client(deployment.trust_path, deployment.urls, delegate_key=key_path)
+    client.create_task(name, schema)
+
+
+def has_schema(deployment, name):
+    return deployment.create_client().for_task(name).fetch_schema() is not None
+
+
+def test_a_recovery_ignores_a_delegate_s_change_on_a_recovered_copy(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("a.old")
+    path, key = add_delegate(deployment, "a.")
+    options = ["--dimension", DIMENSION, "--no-models", "--key", path]
+    deployment.run_admin("backup", deployment.backup)
+    # The copy's change comes last, so it must not delete the record of these either.
+    deployment.run_client("task", "create", "a.new", *options)
+    deployment.run_client("task", "retire", "a.old", "--key", path)
+    deployment.stop_nodes()
+    with Deployment(source=deployment, port_offset=40) as copy:
+        copy.start_nodes("enclave")
+        copy.run_admin("format")
+        copy.run_admin("restore", deployment.backup)
+        copy.run("recover", copy.directory, "--without-delegate", key)
+        copy.run_admin("restore", deployment.backup)
+        copy.start_service()
+        copy.run_client("task", "create", "a.copy", *options)
+
+    deployment.restore_after_total_loss(deployment.backup)
+    deployment.finish_recovery(deployment.backup, f"--delegate-history={key}={path}.history")
+    assert set(list_task_states(deployment)) == {"default", "a.old", "a.new"}
+    deployment.wait_until_ended("a.old")
+
+
+def test_a_recovery_keeps_the_changes_of_a_removed_delegate(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("a.old")
+    deployment.run_admin("backup", deployment.backup)
+    path, key = add_delegate(deployment, "a.")
+    create_schema_task(deployment, path, "a.new", 10)
+    deployment.run_client("task", "retire", "a.old", "--key", path)
+    deployment.stop_nodes("aggregator")
+    deployment.run("task", "remove-delegate", deployment.directory, key)
+
+    deployment.recover_from_backups(deployment.backup)
+    assert list_task_states(deployment)["a.old"] != "active"
+    assert has_schema(deployment, "a.new")
+
+
+def test_a_recovery_asks_for_a_delegate_s_history_if_only_a_stale_replica_survives(
+    start_deployment,
+):
+    deployment = start_deployment()
+    deployment.create_task("a.old")
+    path, key = add_delegate(deployment, "a.")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.stop_nodes("enclave-3")
+    deployment.run_client("task", "retire", "a.old", "--key", path)
+    deployment.stop_nodes()
+    deployment.erase_data("enclave-0", "enclave-1", "enclave-2")
+    deployment.start_nodes("enclave")
+    deployment.lose_storage()
+    deployment.run_admin("restore", deployment.backup)
+
+    assert key in deployment.run("recover", deployment.directory, exit_code=1)
+    deployment.finish_recovery(deployment.backup, f"--delegate-history={key}={path}.history")
+    assert list_task_states(deployment)["a.old"] != "active"
+
+
+def test_a_recovery_keeps_the_schema_of_a_task_from_before_an_earlier_recovery(start_deployment):
+    deployment = start_deployment()
+    delegates = [add_delegate(deployment, name) for name in ["a.", "b."]]
+    deployment.run_admin("backup", deployment.backup)
+    create_schema_task(deployment, delegates[0][0], "a.new", 10)
+    # Enough replicas have kept their state, so this recovery needs no history.
+    deployment.halt_and_recover()
+    deployment.wait_for_round(FIRST_RECOVERED_ROUND)
+    create_schema_task(deployment, delegates[1][0], "b.new", 11)
+
+    deployment.restore_after_total_loss(deployment.backup)
+    options = [f"--delegate-history={key}={path}.history" for path, key in delegates]
+    deployment.finish_recovery(deployment.backup, *options)
+    assert has_schema(deployment, "b.new")
+    assert has_schema(deployment, "a.new")
 
 
 def test_a_recovery_keeps_a_change_from_python_with_the_authority_s_key(start_deployment):

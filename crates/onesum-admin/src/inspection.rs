@@ -16,6 +16,14 @@ impl ReplicaInspection {
             .any(|(index, records)| !absent_indexes.contains(&index) && records.state.is_some())
     }
 
+    /// Whether every quorum includes a replica outside `absent_indexes` that has kept its state. Fewer replicas may
+    /// all have missed the latest change.
+    pub fn has_latest_state(&self, absent_indexes: &[u8]) -> bool {
+        let survivors = (self.list_records())
+            .filter(|(index, records)| !absent_indexes.contains(index) && records.is_member);
+        survivors.count() + self.quorum_size > self.results.len()
+    }
+
     /// Lists the indexes of the replicas that gave no reply.
     pub fn list_unreachable_replicas(&self) -> impl Iterator<Item = u8> {
         ((0..).zip(&self.results))

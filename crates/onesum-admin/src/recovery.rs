@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use onesum_protocol::{Digest, Hashable};
+use onesum_protocol::{Digest, Hashable, SignedLink};
 use onesum_quorum::{LinkRequest, VerifiedState};
-use onesum_state::catalogue::TaskHistory;
+use onesum_state::catalogue::{TaskHistory, read_records};
 use onesum_state::ledger::{begins_epoch, compute_epoch_digest};
-use onesum_state::recovery::{LedgerSummary, store_log_state};
+use onesum_state::recovery::{LedgerSummary, read_log_state, store_log_state};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
 use tokio::time::sleep;
@@ -85,6 +85,27 @@ impl Admin {
             true => Ok(marks.find_mismatch(&held_marks).await?),
             false => Ok(None),
         }
+    }
+
+    /// Returns the replicas' latest state with the ledger's records, and the JSON of their live schemas.
+    pub async fn read_task_history(&self) -> Result<(TaskHistory, Vec<(Digest, Vec<u8>)>)> {
+        let inspection = self.inspect_replicas().await?;
+        let state = (inspection.find_latest_state()).ok_or(StateError::LinkPending)?;
+        let history = TaskHistory {
+            certified: state.certified().clone(),
+            records: Vec::from_iter(read_records(self.get_ledger()).await?.into_values()),
+        };
+        let schemas = history.read_ledger_schemas(self.get_ledger()).await?;
+        Ok((history, schemas))
+    }
+
+    /// Returns the links of the ledger's head and of its copy of the log's state, and its pending request.
+    pub async fn read_ledger_links(&self) -> Result<(Vec<SignedLink>, Option<LinkRequest>)> {
+        let head = self.read_head().await?;
+        let mut links = head.trust.task.links().to_vec();
+        let recorded = read_log_state(self.get_ledger()).await?;
+        links.extend(recorded.into_iter().flat_map(|record| record.value.links));
+        Ok((links, head.links.pending.clone()))
     }
 
     /// Gives the ledger the tasks' records in `history` and their `schemas`, which the owners have kept.

@@ -133,5 +133,6 @@ pub use {
     network::{Aggregators, BodyStream, HttpTransport, Transport, resolver},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
     submit::SubmitReport,
+    task_history::{find_recovery_digest, write_history_file},
     ticket::is_update_attempted,
 };

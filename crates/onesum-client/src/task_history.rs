@@ -2,15 +2,16 @@
 //!
 //! Each state has its own file, so commands that run at once need no lock, and none replaces a later state.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::Path;
 
 use borsh::BorshDeserialize;
 use onesum_fs::{create_durable_directory, ignore_not_found};
-use onesum_log::{CertifiedState, LogState, VerifiedState};
-use onesum_protocol::Trust;
+use onesum_log::{CertifiedState, VerifiedState};
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::catalogue::{TASK_HISTORY_PATH, TaskEntry, TaskPhase};
+use onesum_protocol::{Digest, Hashable, LinkKind, SignedLink, Trust};
 
 use crate::authority::{
     build_delegate_history_path, build_history_schema_path, build_key_history_path,
@@ -63,17 +64,8 @@ impl Client {
         entry: &TaskEntry,
     ) -> Result<(), ClientError> {
         let parse = |body: &[u8]| Ok((self.verify_history(entry, body)?, body.to_vec()));
-        let (state, body) = self.fetch_task_history(parse).await?;
-        (create_durable_directory(directory))
-            .map_err(|cause| FileError::new("create", directory, cause))?;
-        // The padding makes the order of the names that of the states.
-        let name = format!("{:010}-{:020}.bin", state.recovery_count, state.log_index);
-        let path = directory.join(name);
-        write_file_atomically(&path, &body)?;
-        for earlier in (list_history_paths(directory)?.iter()).filter(|one| **one < path) {
-            (ignore_not_found(fs::remove_file(earlier)))
-                .map_err(|cause| FileError::new("delete", earlier, cause))?;
-        }
+        let (certified, body) = self.fetch_task_history(parse).await?;
+        write_history_file(directory, &certified, &body)?;
         let trust = self.fetch_epochs().await?;
         self.store_schemas(directory, &trust, entry).await?;
         for other in &self.fetch_catalogue().await?.tasks {
@@ -115,7 +107,11 @@ impl Client {
     }
 
     /// Returns the state of the history in `body`, if it is authentic and includes `entry`.
-    fn verify_history(&self, entry: &TaskEntry, body: &[u8]) -> Result<LogState, RequestError> {
+    fn verify_history(
+        &self,
+        entry: &TaskEntry,
+        body: &[u8],
+    ) -> Result<CertifiedState, RequestError> {
         let verify_state = || -> Result<_, Box<dyn std::error::Error>> {
             let mut payload = body.get(HISTORY_HEADER_SIZE..).unwrap_or_default();
             let certified = CertifiedState::deserialize(&mut payload)?;
@@ -123,13 +119,46 @@ impl Client {
             Ok(certified)
         };
         let detail = match verify_state() {
-            Ok(certified) if includes_entry(&certified, entry) => return Ok(certified.state),
+            Ok(certified) if includes_entry(&certified, entry) => return Ok(certified),
             Ok(_) => format!("the log's state lacks the change of task {}", entry.name),
             Err(error) => format!("the log's state is invalid: {error}"),
         };
         let problem = Problem::new(ErrorCode::Unavailable, detail);
         Err(RequestError::Problem(problem))
     }
+}
+
+/// Returns the digest of the proposal of the last recovery in `links`. It differs between a deployment and each
+/// recovered copy of it, which share their deployment id.
+pub fn find_recovery_digest(links: &[SignedLink]) -> Option<Digest> {
+    (links.iter().map(|signed| &signed.link.proposal))
+        .rfind(|proposal| matches!(proposal.kind, LinkKind::Recovery { .. }))
+        .map(Hashable::digest)
+}
+
+/// Writes `body`, the encoded task history of `certified`, to `directory`, and deletes the earlier states of the
+/// same epoch. Those of other epochs remain, because `certified` may be the state of a recovered copy.
+pub fn write_history_file(
+    directory: &Path,
+    certified: &CertifiedState,
+    body: &[u8],
+) -> Result<(), FileError> {
+    (create_durable_directory(directory))
+        .map_err(|cause| FileError::new("create", directory, cause))?;
+    let epoch = find_recovery_digest(&certified.links)
+        .map_or_else(|| "genesis".to_owned(), |digest| digest.to_string());
+    let prefix = format!("{:010}-{epoch}-", certified.state.recovery_count);
+    // The padding makes the order of an epoch's names that of its states.
+    let path = directory.join(format!("{prefix}{:020}.bin", certified.state.log_index));
+    write_file_atomically(&path, body)?;
+    for other in list_history_paths(directory)? {
+        let name = other.file_name().and_then(OsStr::to_str);
+        if other < path && name.is_some_and(|name| name.starts_with(&prefix)) {
+            (ignore_not_found(fs::remove_file(&other)))
+                .map_err(|cause| FileError::new("delete", &other, cause))?;
+        }
+    }
+    Ok(())
 }
 
 fn includes_entry(certified: &CertifiedState, entry: &TaskEntry) -> bool {

@@ -43,6 +43,8 @@ impl Deployment {
                 > 0;
         };
         session.change_policy(edit_policy).await?;
+        // No recovery asks for a removed delegate's history. A repeated call completes an interrupted one.
+        self.store_task_history(&session.admin).await?;
         is_listed.then_some(()).ok_or_else(|| {
             ClusterError::InvalidOption(format!(
                 "{key} is no delegate; `onesum task list-delegates` shows them"

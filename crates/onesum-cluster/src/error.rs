@@ -120,7 +120,7 @@ pub enum ClusterError {
     )]
     LedgerMissing,
     #[error(
-        "no replica has kept its state, so only these delegates may have a record of their latest changes of tasks: {0}. For each, copy the directory FILE.history beside its key file, and pass --delegate-history KEY=DIRECTORY; or pass --without-delegate KEY if it has changed no task since the last backup, or has lost that directory"
+        "too few replicas have kept their state, so only these delegates may have a record of their latest changes of tasks: {0}. For each, copy the directory FILE.history beside its key file, and pass --delegate-history KEY=DIRECTORY; or pass --without-delegate KEY if it has changed no task since the last backup, or has lost that directory"
     )]
     DelegatesUnasked(String),
     #[error(

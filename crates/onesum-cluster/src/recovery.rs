@@ -181,41 +181,41 @@ impl Deployment {
             &open_local,
             later_map.as_ref(),
         );
-        let (mut states, histories) = (search.await?, self.read_task_histories(options)?);
-        states.extend(
-            histories
-                .iter()
-                .map(|stored| stored.history.certified.clone()),
-        );
+        let (states, mut histories) = (search.await?, self.read_task_histories(options)?);
         let mut records = OwnerRecords {
             states,
             request: path.exists().then(|| read_request(&path)).transpose()?,
             chain: read_chain(&self.authority_directory)?,
         };
+        let foreign_count =
+            (self.remove_foreign_histories(&mut histories, admin, &records, inspection)).await?;
+        (records.states).extend(histories.iter().map(|one| one.history.certified.clone()));
         let trust = admin.read_trust().await?;
         let roster = (inspection.find_latest_state())
             .map_or(trust.task.roster(), |state| Some(&state.state().roster));
         let owner_keys = self.select_owner_keys(owner_keys, roster);
-        let permitted_count = self.read_permitted_count();
+        let used_count = self.read_permitted_count().max(foreign_count);
         let request = loop {
             let signing =
                 admin.sign_recovery(owner_keys.each_ref(), &records, inspection, absent_indexes);
             let request = signing.await?;
-            // A host can remember an attempt that a restored ledger and authority lack.
-            if Some(request.to_proposal().recovery_count) > permitted_count {
+            // A host or a delegate can remember an attempt that a restored ledger and authority lack.
+            if Some(request.to_proposal().recovery_count) > used_count {
                 break request;
             }
             records.request = Some(request);
         };
-        if !inspection.has_state(absent_indexes) {
+        if !inspection.has_latest_state(absent_indexes) {
             self.require_delegate_histories(&request, options)?;
         }
         // Stored first, so that no later recovery has this one's recovery_count.
         store_request(&path, &request)?;
         self.write_local_permits(&request)?;
         for mut stored in histories {
+            // A digest authenticates a schema, so that of a dropped record is used too.
+            let schemas = stored.read_schemas()?;
             stored.select_records(&request, &self.trust);
-            (admin.restore_task_records(&stored.history, &stored.read_schemas()?)).await?;
+            (admin.restore_task_records(&stored.history, &schemas)).await?;
         }
         let excluded_stores =
             (self.begin_recovery(admin, access, &request, later_map.as_ref())).await?;

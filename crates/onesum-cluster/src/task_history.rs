@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use onesum_admin::{Admin, OwnerRecords, ReplicaInspection};
 use onesum_client::authority::{
     build_delegate_history_path, build_history_schema_path, build_key_history_path,
     list_history_paths,
 };
-use onesum_client::verify_schema_reply;
+use onesum_client::{find_recovery_digest, verify_schema_reply, write_history_file};
 use onesum_fs::ignore_not_found;
-use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, PublicKey, Trust};
+use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, Hashable, PublicKey, Trust};
 use onesum_quorum::{BaseExtension, CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
 use onesum_state::catalogue::{TaskHistory, TaskRecord};
 
@@ -72,6 +73,62 @@ impl StoredHistory {
 }
 
 impl Deployment {
+    /// Keeps the current tasks and their schemas in the authority's directory. It needs no aggregator.
+    pub(crate) async fn store_task_history(&self, admin: &Admin) -> Result<(), ClusterError> {
+        let (history, schemas) = admin.read_task_history().await?;
+        let directory = (self.authority_directory).join(layout::TASK_HISTORY_DIRECTORY);
+        write_history_file(&directory, &history.certified, &history.to_bytes())
+            .map_err(|error| ClusterError::from_contents(&directory, error))?;
+        for (digest, json) in schemas {
+            let paths = [build_history_schema_path(&directory, digest)];
+            files::replace_files(&paths, &json, files::Mode::Public)?;
+        }
+        Ok(())
+    }
+
+    /// Removes each of `histories` that follows a recovery of which the ledger, the replicas and the authority
+    /// have no record. A recovered copy of the deployment has written it. Returns the highest `recovery_count`
+    /// among those that it removes.
+    pub(crate) async fn remove_foreign_histories(
+        &self,
+        histories: &mut Vec<StoredHistory>,
+        admin: &Admin,
+        records: &OwnerRecords,
+        inspection: &ReplicaInspection,
+    ) -> Result<Option<u32>, ClusterError> {
+        let own_directory = (self.authority_directory).join(layout::TASK_HISTORY_DIRECTORY);
+        let own_states = (histories.iter())
+            .filter(|stored| stored.directory == own_directory)
+            .map(|stored| &stored.history.certified);
+        let (ledger_links, pending) = admin.read_ledger_links().await?;
+        let requests = Vec::from_iter(pending.iter().chain(&records.request));
+        let base_states = (requests.iter()).filter_map(|request| Some(find_base(request)?.0));
+        let known_digests = BTreeSet::from_iter(
+            (records.states.iter().chain(own_states).chain(base_states))
+                .flat_map(|certified| &certified.links)
+                .chain(&ledger_links)
+                .chain(records.chain.links())
+                .chain((inspection.list_records()).flat_map(|(_, one)| one.trust.task.links()))
+                .map(|signed| signed.link.proposal.digest())
+                .chain((requests.iter()).map(|request| request.to_proposal().digest())),
+        );
+        let is_foreign = |stored: &mut StoredHistory| {
+            find_recovery_digest(&stored.history.certified.links)
+                .is_some_and(|digest| !known_digests.contains(&digest))
+        };
+        let mut max_count = None;
+        for stored in histories.extract_if(.., is_foreign) {
+            let certified = &stored.history.certified;
+            let count = certified.state.recovery_count;
+            tracing::warn!(
+                "ignoring a state in {}: this deployment has no record of its recovery {count}, so it is of a recovered copy, or DIR/authority is outdated",
+                stored.directory.display()
+            );
+            max_count = max_count.max(derive_trust(&self.trust, certified).map(|_| count));
+        }
+        Ok(max_count)
+    }
+
     /// Reads the histories in the authority's directory, and those that `options` name.
     pub(crate) fn read_task_histories(
         &self,
@@ -106,7 +163,7 @@ impl Deployment {
     }
 
     /// Fails unless `options` account for each delegate of the base of `request` whose key is not the authority's.
-    /// If no replica has kept its state, only such a delegate may know of its latest changes.
+    /// If too few replicas have kept their state, only such a delegate may know of its latest changes.
     pub(crate) fn require_delegate_histories(
         &self,
         request: &LinkRequest,

@@ -8,6 +8,7 @@ use onesum_storage::Ledger;
 use super::schemas::store_ledger_schema;
 use super::storage::merge_record;
 use crate::error::Result;
+use crate::ledger::keys;
 use crate::task_record::TaskRecord;
 
 /// A state of the replicas' log, and the records that have what the log has forgotten. It is unverified.
@@ -25,6 +26,17 @@ impl Document for TaskHistory {
 }
 
 impl TaskHistory {
+    /// Reads the JSON of each live schema of the records that `ledger` has.
+    pub async fn read_ledger_schemas(&self, ledger: &dyn Ledger) -> Result<Vec<(Digest, Vec<u8>)>> {
+        let mut schemas = Vec::new();
+        for digest in self.records.iter().flat_map(TaskRecord::list_live_schemas) {
+            let [_, content_key] = keys::build_schema_keys(digest);
+            let record = ledger.get(&content_key).await?;
+            schemas.extend(record.map(|record| (digest, record.value.to_vec())));
+        }
+        Ok(schemas)
+    }
+
     /// Gives `ledger` the records, and the JSON of `schemas`. It needs no store.
     pub async fn restore_records(
         &self,

@@ -28,7 +28,7 @@ pub struct Arguments {
     /// A delegate's public key, and a copy of the directory FILE.history beside its key file; repeat it for each delegate
     #[arg(long, value_name = "KEY=DIRECTORY", value_parser = parse_delegate_history)]
     delegate_history: Vec<(PublicKey, PathBuf)>,
-    /// Recover without this delegate's history; otherwise each but the authority's own needs one if no replica has kept its state
+    /// Recover without this delegate's history; otherwise each but the authority's own needs one if too few replicas have kept their state
     #[arg(long, value_name = "KEY")]
     without_delegate: Vec<PublicKey>,
     /// Recover although the deployment takes uploads, as it may after a snapshot was reverted
