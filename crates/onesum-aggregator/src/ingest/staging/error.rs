@@ -30,6 +30,4 @@ pub(crate) enum EvictionCause {
     Idle(Duration),
     #[error("its new bytes are {0:?} behind the minimum rate, and other uploads are waiting")]
     TooSlow(Duration),
-    #[error("it is among the slowest, and the round needs the uploads that are waiting")]
-    Preempted,
 }

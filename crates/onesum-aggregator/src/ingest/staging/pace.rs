@@ -11,8 +11,6 @@ use tokio::time::Instant;
 pub(super) struct Pace {
     /// In bytes per second.
     min_rate: f64,
-    body_size: usize,
-    started_at: Instant,
     /// The time up to which the new bytes have kept `min_rate`.
     on_pace_until: Instant,
     /// The offset from which bytes are new.
@@ -21,11 +19,9 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new(body_size: usize, max_duration: Duration) -> Self {
+    pub fn new(min_rate: f64) -> Self {
         Self {
-            min_rate: body_size as f64 / max_duration.as_secs_f64(),
-            body_size,
-            started_at: Instant::now(),
+            min_rate,
             on_pace_until: Instant::now(),
             new_offset: 0,
             has_restarted: false,
@@ -45,14 +41,6 @@ impl Pace {
         let credit = Duration::from_secs_f64(new_bytes as f64 / self.min_rate);
         self.on_pace_until += credit.min(self.measure_lag());
         self.new_offset += new_bytes;
-    }
-
-    /// Returns the time since the start, and the time that the rest of the body takes at the mean rate.
-    pub fn estimate_times(&self) -> (Duration, Duration) {
-        let elapsed = self.started_at.elapsed();
-        let factor =
-            self.body_size.saturating_sub(self.new_offset) as f64 / self.new_offset.max(1) as f64;
-        (elapsed, elapsed.mul_f64(factor))
     }
 
     pub fn measure_lag(&self) -> Duration {

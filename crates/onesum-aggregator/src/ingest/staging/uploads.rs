@@ -8,16 +8,13 @@ use std::time::Duration;
 
 use onesum_protocol::{DeviceId, Entry, Round, RoundNumber, Task};
 use onesum_state::ledger::{LedgerView, RoundLog};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::body::PartialBody;
 use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
 use super::pool::{ChunkPool, Slot, Usage};
-use super::preemption::{
-    MIN_MEASURED_DURATION, Preemption, compute_protected_duration, count_preemptible_slots,
-};
 use super::spill::SpillFile;
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use super::waiting::{UploadKey, WaitingDevices};
@@ -50,9 +47,6 @@ pub(crate) struct Staging {
     /// Locked after `devices`.
     waiting: Mutex<WaitingDevices>,
     has_refused_since_sweep: AtomicBool,
-    /// Locked after `devices`.
-    preemption: Mutex<Preemption>,
-    min_member_count: u32,
 }
 
 enum DeviceState {
@@ -77,8 +71,6 @@ impl Staging {
             devices: Mutex::default(),
             waiting: Mutex::default(),
             has_refused_since_sweep: false.into(),
-            preemption: Preemption::new(RoundNumber::FIRST).into(),
-            min_member_count: task.parameters().min_member_count,
         })
     }
 
@@ -160,7 +152,6 @@ impl Staging {
             self.set_round_duration(head.get_round_duration());
             if let Ok(log) = view.get_log(open_round) {
                 self.evict_decided_uploads(&log);
-                self.record_member_count(open_round, log.count_members());
             }
             self.sweep(open_round);
             if std::mem::replace(&mut swept_round, open_round) != open_round {
@@ -170,11 +161,6 @@ impl Staging {
             let close = view.wait_for(|head| head.open_round() > open_round);
             let _ = timeout(SWEEP_INTERVAL, close).await;
         }
-    }
-
-    /// Ends preemption for `open_round` once `member_count` reaches the floor.
-    pub fn record_member_count(&self, open_round: RoundNumber, member_count: u32) {
-        self.lock_preemption(open_round).has_floor = member_count >= self.min_member_count;
     }
 
     /// Removes the uploads of the devices that have a verdict in `log`, which another node may have given.
@@ -210,50 +196,11 @@ impl Staging {
             }
             is_suspended
         });
-        self.preempt_uploads(open_round);
-    }
-
-    /// Suspends the devices whose uploads would finish last, if that is due.
-    fn preempt_uploads(&self, open_round: RoundNumber) {
-        let due_count = self.lock_preemption(open_round).take_due_count();
-        if due_count == 0 {
-            return;
-        }
-        let protected_duration = compute_protected_duration(*self.round_duration.lock());
-        let mut devices = self.devices.lock();
-        let mut available_count = self.count_free_slots();
-        let mut candidates = Vec::from_iter(devices.iter().filter_map(|(&key, state)| {
-            let DeviceState::Uploading(upload) = state else {
-                return None;
-            };
-            let (elapsed, remaining) = upload.estimate_times();
-            let is_new = elapsed < MIN_MEASURED_DURATION;
-            available_count += usize::from(is_new);
-            (!is_new && elapsed + remaining > protected_duration).then_some((remaining, key))
-        }));
-        candidates.sort_unstable();
-        let max_count = count_preemptible_slots(self.slot_count()).saturating_sub(available_count);
-        for (_, key) in candidates.into_iter().rev().take(due_count.min(max_count)) {
-            if let Some(DeviceState::Uploading(upload)) =
-                devices.insert(key, DeviceState::Suspended)
-            {
-                upload.evict(EvictionCause::Preempted);
-            }
-        }
-    }
-
-    /// Returns the state of `round`, or of a later round that has begun.
-    fn lock_preemption(&self, round: RoundNumber) -> MutexGuard<'_, Preemption> {
-        let mut preemption = self.preemption.lock();
-        if preemption.round < round {
-            *preemption = Preemption::new(round);
-        }
-        preemption
     }
 
     fn start_pace(&self, round: &Round) -> Pace {
         let max_duration = *self.round_duration.lock() * MAX_UPLOAD_ROUND_COUNT;
-        Pace::new(round.upload_size(), max_duration)
+        Pace::new(round.upload_size() as f64 / max_duration.as_secs_f64())
     }
 
     /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
@@ -309,8 +256,6 @@ impl Staging {
 
     fn refuse_slot(&self, key: UploadKey) -> StagingError {
         self.record_refusal();
-        let round_duration = *self.round_duration.lock();
-        self.lock_preemption(key.0).record_refusal(round_duration);
         self.waiting.lock().record_refusal(key, self.slot_count());
         StagingError::Overloaded
     }
