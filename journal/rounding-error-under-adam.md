@@ -21,7 +21,7 @@ The figures are derived for that round, whose changed rows had a mean of 1e-3. O
 
 The small floats of a tensor have a mean square of 1 variance if they are error alone, and of 8.3 if they are the centre of a wide distribution. A tensor above 1.5 keeps all of its floats.
 So does one whose excess over 1 is more than five standard errors, unless its floats beyond the threshold explain that: each may have one changed float within the threshold. A limit from the standard error alone would let the few small changes of a large embedding bring its error back.
-The second condition covers small updates: nothing is removed if the removed floats would be most of the mean.
+The deviation is [estimated from the mean](#the-actual-deviation), because small updates have a smaller error than the formula's.
 
 The rule is part of the lineage's arithmetic, and so of its version. It does not apply to `FedAvg`, for which the error is small and has no bias, or to a schema with noise.
 
@@ -46,8 +46,33 @@ So a tensor that is not sparse still loses each row whose sum of squares the err
 A row with a true change below one deviation is among those, so the residual has a variance and a test for each row. Requiring that the removed rows be error alone together would fail for the same tail.
 The loss below was measured before the residual and this test.
 
+A row of a sparse tensor is tested too, on its small floats, so that [a rare word's change](bugs/adam-drops-rare-word.md) does not enter the residual.
+
+## The actual deviation
+
+A value of `x` steps, far below 1, is rounded with a variance of about `|x|` and not 1/6. So the formula is only an upper bound, and a dense change of small updates can lie wholly below it.
+
+| Option | Result |
+|---|---|
+| Remove nothing if the removed floats would be most of the mean | The first rule. In a large embedding the error is most of the mean even if the changed rows are far above it, so [untouched rows moved](bugs/adam-moves-rows-with-small-updates.md). |
+| Remove nothing unless a row exceeds the formula's deviation | It misses rows between the actual deviation and the formula's. |
+| Estimate the deviation from the smallest row | A confidence bound from 100 floats is about 1.4 times too large, and a vector has no rows. |
+| **Estimate it from the median magnitude of all floats, and remove nothing unless a row or a float exceeds the estimate** | Chosen. The rotation gives all floats one error, so the median bounds it from above. A median is a selection, so it has the same bits on every machine. |
+
+Only the first and the chosen option were run. The median needs a temporary copy of the mean, 8 bytes for each float.
+If most floats have changed, the estimate includes their change. They then wait in the residual beside a larger row: about three rounds, if the change is steady and exceeds the actual error.
+
+One simulated round had 1,000 members with Zipf words and changes of mean zero, an embedding of 20,000 by 100, a `clip_norm` of 1 and 9 `value_bits`. The other changed rows waited in the residual.
+
+| Norm of an update | Weight of `max_weight` | Moved floats in 8,922 untouched rows | Wholly moved rows, of 11,078 changed |
+|--:|--:|--:|--:|
+| 0.7 | 1 of 1 | 0 | 11,077 |
+| 0.1 | 1 of 1 | 0 | 670 |
+| 0.7 | 1 of 100 | 0 | 57 |
+
 ## Limits
 
+- If no row exceeds the estimate, the mean is applied with its error. One mean cannot tell that error from a dense change of small updates, and removing it would stop the whole model.
 - A row that has both untouched floats and many changes near the error keeps its error. A vector counts as one row. One mean cannot separate those floats, and removing them all would hold back every dense vector near the error.
 - A change below the threshold is late: by about `(5 / z) ^ 2` rounds for `z` deviations in a sparse tensor, and by `(1.5 / z) ^ 2` if every float of its row has such a change. A change that is not repeated stays in the residual, unless it is beyond the threshold.
 

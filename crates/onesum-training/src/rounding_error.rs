@@ -27,6 +27,9 @@ const UNCHANGED_CENTRAL_SHARE: f64 = 0.68;
 /// A share within one deviation below this shows that more than half of the floats have changed.
 const MAX_DENSE_CENTRAL_SHARE: f64 = 0.3;
 
+/// The median magnitude of a normal variable, in deviations.
+const MEDIAN_MAGNITUDE: f64 = 0.6745;
+
 /// The residual of each tensor from which the latest mean has lost floats, by name.
 pub(crate) type Residuals = BTreeMap<String, Residual>;
 
@@ -39,21 +42,59 @@ pub(crate) struct Residual {
     row_variances: Vec<f64>,
 }
 
-/// Whether the sum of squares of a tensor's `small_count` floats within the threshold, in variances, is explained by
-/// the error and by at most one changed float for each of the `large_count` floats beyond the threshold.
-fn is_sparse(small_squares: f64, small_count: f64, large_count: f64) -> bool {
-    let max_error_squares = small_count + THRESHOLD_DEVIATION_COUNT * (2.0 * small_count).sqrt();
-    let max_change_squares = THRESHOLD_DEVIATION_COUNT * THRESHOLD_DEVIATION_COUNT * large_count;
-    small_squares <= (MAX_MEAN_SQUARE * small_count).min(max_error_squares + max_change_squares)
+/// The floats of a tensor or a row, divided at the threshold.
+#[derive(Default)]
+struct FloatStatistics {
+    small_count: f64,
+    /// The sum of squares of the floats within the threshold, in variances.
+    small_squares: f64,
+    large_count: f64,
 }
 
-/// Whether the error alone explains the sum of squares of `row`. It exceeds this bound in under four of a million
+impl FloatStatistics {
+    fn new(values: &[f64], deviation: f64) -> Self {
+        let mut statistics = Self::default();
+        for value in values.iter().map(|value| value / deviation) {
+            if value.abs() <= THRESHOLD_DEVIATION_COUNT {
+                statistics.small_count += 1.0;
+                statistics.small_squares += value * value;
+            } else {
+                statistics.large_count += 1.0;
+            }
+        }
+        statistics
+    }
+
+    /// Each float beyond the threshold explains one changed float within it, up to `MAX_MEAN_SQUARE`.
+    fn bound_change_squares(&self) -> f64 {
+        (THRESHOLD_DEVIATION_COUNT * THRESHOLD_DEVIATION_COUNT * self.large_count)
+            .min((MAX_MEAN_SQUARE - 1.0) * self.small_count)
+    }
+
+    /// Whether the error and a few changed floats explain a tensor's `small_squares`.
+    fn is_sparse_tensor(&self) -> bool {
+        let count = self.small_count;
+        let max_error_squares = count + THRESHOLD_DEVIATION_COUNT * (2.0 * count).sqrt();
+        self.small_squares
+            <= (MAX_MEAN_SQUARE * count).min(max_error_squares + self.bound_change_squares())
+    }
+
+    /// Whether the error and a few changed floats explain a row's `small_squares`.
+    fn is_sparse_row(&self) -> bool {
+        self.small_squares <= bound_error_squares(self.small_count) + self.bound_change_squares()
+    }
+}
+
+/// Bounds the error's sum of squares in `count` floats, in variances. It exceeds this bound in under four of a million
 /// rows (Laurent and Massart, 2000).
+fn bound_error_squares(count: f64) -> f64 {
+    count + THRESHOLD_DEVIATION_COUNT * ((2.0 * count).sqrt() + THRESHOLD_DEVIATION_COUNT)
+}
+
+/// Whether the error alone explains the sum of squares of `row`.
 fn is_within_error(row: &[f64], deviation: f64) -> bool {
     let squares = (row.iter().map(|value| value / deviation)).fold(0.0, |sum, z| sum + z * z);
-    let count = row.len() as f64;
-    let max_excess = THRESHOLD_DEVIATION_COUNT * ((2.0 * count).sqrt() + THRESHOLD_DEVIATION_COUNT);
-    squares <= count + max_excess
+    squares <= bound_error_squares(row.len() as f64)
 }
 
 /// Whether so few of the `count` floats in a residual's row are within one deviation that most must have changed. Unlike a sum
@@ -65,7 +106,7 @@ fn is_dense(central_count: f64, count: f64) -> bool {
     central_count < min_error_count.min(MAX_DENSE_CENTRAL_SHARE * count)
 }
 
-/// One tensor of a mean, and the standard deviation of its rounding error.
+/// One tensor of a mean, and the standard deviation that large updates give its rounding error.
 pub(crate) struct RoundedChange<'a> {
     pub(crate) name: &'a str,
     pub(crate) shape: &'a [usize],
@@ -73,31 +114,41 @@ pub(crate) struct RoundedChange<'a> {
     pub(crate) deviation: f64,
 }
 
+/// Returns an upper bound on the error's actual deviation, as a share of each `deviation`. Small updates have a smaller
+/// error. It is the same share in all floats, and changes can only raise the expected median.
+fn estimate_deviation_scale(changes: &[RoundedChange<'_>]) -> f64 {
+    let mut magnitudes =
+        Vec::from_iter(changes.iter().flat_map(|change| {
+            (change.values.iter()).map(|value| (value / change.deviation).abs())
+        }));
+    let count = magnitudes.len();
+    if count == 0 {
+        return 0.0;
+    }
+    let (_, median, _) = magnitudes.select_nth_unstable_by(count / 2, f64::total_cmp);
+    // The median's relative standard error is 1.17 / sqrt(count).
+    let margin = 1.0 + THRESHOLD_DEVIATION_COUNT / (count as f64).sqrt();
+    (*median / MEDIAN_MAGNITUDE * margin).min(1.0)
+}
+
 /// Moves the floats within the threshold to `residuals`, in each tensor or row where they are no larger than the error
 /// alone. `changes` are in ascending order of name.
-pub(crate) fn remove_rounding_error(changes: Vec<RoundedChange<'_>>, residuals: &mut Residuals) {
+pub(crate) fn remove_rounding_error(
+    mut changes: Vec<RoundedChange<'_>>,
+    residuals: &mut Residuals,
+) {
     let mut previous_residuals = mem::take(residuals);
-    let (mut removed_squares, mut kept_squares, mut selections) = (0.0, 0.0, Vec::new());
-    for change in changes {
-        let is_selected = change.select_rows();
-        let rows = change.values.chunks(change.get_row_length());
-        for (row, &is_selected) in rows.zip(&is_selected) {
-            for value in row.iter().map(|value| value / change.deviation) {
-                match is_selected && value.abs() <= THRESHOLD_DEVIATION_COUNT {
-                    true => removed_squares += value * value,
-                    false => kept_squares += value * value,
-                }
-            }
-        }
-        if is_selected.contains(&true) {
-            selections.push((change, is_selected));
-        }
-    }
-    // Small updates have a smaller error than `deviation`, so their whole mean may be within the threshold.
-    if removed_squares > kept_squares {
+    let scale = estimate_deviation_scale(&changes);
+    (changes.iter_mut()).for_each(|change| change.deviation *= scale);
+    // If no row exceeds the estimate, it may have measured a dense change and not the error.
+    if scale == 0.0 || !changes.iter().any(RoundedChange::exceeds_error) {
         return;
     }
-    for (change, is_selected) in selections {
+    for change in changes {
+        let is_selected = change.select_rows();
+        if !is_selected.contains(&true) {
+            continue;
+        }
         let mut residual = (previous_residuals.remove(change.name))
             .filter(|residual| residual.shape == change.shape)
             .unwrap_or_else(|| Residual {
@@ -131,20 +182,22 @@ impl RoundedChange<'_> {
         self.find_row_length().unwrap_or(self.values.len().max(1))
     }
 
+    /// Whether a float or a row is larger than the error explains.
+    fn exceeds_error(&self) -> bool {
+        FloatStatistics::new(self.values, self.deviation).large_count > 0.0
+            || (self.values.chunks(self.get_row_length()))
+                .any(|row| !is_within_error(row, self.deviation))
+    }
+
     /// Returns whether each row loses its floats within the threshold.
     fn select_rows(&self) -> Vec<bool> {
-        let (mut small_count, mut small_squares) = (0.0, 0.0);
-        for value in self.values.iter().map(|value| value / self.deviation) {
-            if value.abs() <= THRESHOLD_DEVIATION_COUNT {
-                small_count += 1.0;
-                small_squares += value * value;
-            }
-        }
-        let large_count = self.values.len() as f64 - small_count;
-        let is_sparse = is_sparse(small_squares, small_count, large_count);
+        let is_sparse = FloatStatistics::new(self.values, self.deviation).is_sparse_tensor();
         let has_rows = self.find_row_length().is_some();
         (self.values.chunks(self.get_row_length()))
-            .map(|row| is_sparse || (has_rows && is_within_error(row, self.deviation)))
+            .map(|row| match is_sparse {
+                true => FloatStatistics::new(row, self.deviation).is_sparse_row(),
+                false => has_rows && is_within_error(row, self.deviation),
+            })
             .collect()
     }
 }

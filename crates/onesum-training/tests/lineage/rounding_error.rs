@@ -28,6 +28,17 @@ fn train_rounds(
     round_count: u8,
     prepare_restart: impl Fn(&Path),
 ) -> Vec<f64> {
+    train_varying_rounds(shape, |_| change, bias_change, round_count, prepare_restart)
+}
+
+/// Like [`train_rounds`], with the change that `get_change` returns for each round's index.
+fn train_varying_rounds<'a>(
+    shape: &[usize],
+    get_change: impl Fn(u8) -> &'a [f64],
+    bias_change: f64,
+    round_count: u8,
+    prepare_restart: impl Fn(&Path),
+) -> Vec<f64> {
     let text = json!({"version": 3, "value_bits": 9, "max_weight": 1, "clip": 1, "clip_norm": 1, "noise_multiplier": 0,
         "tensors": [{"name": "weights", "dtype": "float64", "shape": shape},
             {"name": "bias", "dtype": "float64", "shape": [1]}]});
@@ -40,10 +51,6 @@ fn train_rounds(
         "",
     )
     .unwrap();
-    let change = [
-        Tensor::new("weights", shape, change),
-        Tensor::new("bias", [1], vec![bias_change]),
-    ];
     let directory = TempDir::new().unwrap();
     let open_training = || Training::open(directory.path(), &schema, None, Some(&model)).unwrap();
     let mut training = open_training();
@@ -55,6 +62,10 @@ fn train_rounds(
             prepare_restart(directory.path());
             training = open_training();
         }
+        let change = [
+            Tensor::new("weights", shape, get_change(round_index)),
+            Tensor::new("bias", [1], vec![bias_change]),
+        ];
         let mut sum = vec![0; schema.dimension()];
         for index in 0..100 {
             let mut seed = [index; 32];
@@ -181,5 +192,52 @@ fn a_weight_that_no_member_has_changed_stays_in_a_vector_with_changes_near_the_e
     assert!(
         step == 0.0,
         "known issue: an unchanged weight has moved, by {step}"
+    );
+}
+
+/// Returns the steps of one round in which only the first row of 100 floats has the change `value`.
+fn compute_steps_of_row_change(value: f64) -> Vec<f64> {
+    let mut change = [0.0; LENGTH];
+    change[..100].fill(value);
+    train_rounds(&[LENGTH / 100, 100], &change, 0.0, 1, |_| ())
+}
+
+/// The updates have 0.1% to 0.5% of `clip_norm`. The smallest is below the deviation that large updates would have.
+#[test]
+fn a_row_that_no_member_has_changed_stays_if_updates_are_small() {
+    for value in [1e-4, 2e-4, 5e-4] {
+        let steps = compute_steps_of_row_change(value);
+        let mean_step = steps[..100].iter().sum::<f64>() / 100.0;
+        assert!(mean_step > 0.9, "{value} gives a mean step of {mean_step}");
+        let moved_count = steps[100..].iter().filter(|&&step| step != 0.0).count();
+        assert_eq!(moved_count, 0, "a change of {value}");
+    }
+}
+
+/// The first row's large change makes the tensor sparse. The second row changes once, by 2 to 5 deviations, in round 4.
+#[test]
+fn a_row_above_the_error_moves_at_once_after_idle_rounds() {
+    for value in [2.6e-4, 3.9e-4, 6.5e-4] {
+        let mut changes = [[0.0; LENGTH]; 2];
+        (changes.iter_mut()).for_each(|change| change[..100].fill(0.09));
+        changes[1][100..200].fill(value);
+        let get_change = |round_index| &changes[usize::from(round_index == 3)][..];
+        let steps = train_varying_rounds(&[LENGTH / 100, 100], get_change, 0.0, 4, |_| ());
+        let moved_counts = [&steps[..200], &steps[200..]]
+            .map(|steps| steps.iter().filter(|&&step| step != 0.0).count());
+        assert_eq!(moved_counts, [200, 0], "a change of {value}");
+    }
+}
+
+/// Known issue: With `FedAdam`, weights that no device changed move by the rounding error in a round in which no row of the model changes by more than that error.
+/// Remedy: Lower `clip_norm` or `max_weight`, raise `value_bits`, or use `FedAvg`.
+#[test]
+#[should_panic(expected = "known issue: unchanged weights have moved")]
+fn a_row_that_no_member_has_changed_stays_if_no_change_exceeds_the_error() {
+    let steps = compute_steps_of_row_change(3e-6);
+    let moved_count = steps[100..].iter().filter(|&&step| step != 0.0).count();
+    assert!(
+        moved_count == 0,
+        "known issue: unchanged weights have moved, {moved_count} of them"
     );
 }
