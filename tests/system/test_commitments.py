@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+
 from deployment import TIMEOUT_SECONDS
 from proxies import HttpProxy
 
@@ -24,6 +26,28 @@ def test_an_audit_does_not_believe_that_a_round_has_no_commitments(create_deploy
         options = ["--trust", deployment.trust_path, "--url", proxy.url, "--json"]
         for command in [["audit"], ["result", 1, "--output", deployment.root / "bundle"]]:
             assert expected in deployment.run(*command, *options, exit_code=int(has_trigger))
+
+
+@pytest.mark.parametrize(("status", "code"), [(410, "outcome_lost"), (404, "not_found")])
+def test_a_sum_without_commitments_is_verified_on_request(create_deployment, status, code):
+    """A service that lost the pages answers `outcome_lost`, and release 0.5.0 `not_found`."""
+
+    def refuse_pages(path):
+        problem = {"status": status, "code": code, "detail": code, "retry": False}
+        reply = (status, "application/problem+json", json.dumps(problem).encode())
+        return "/commitments/" in path and reply
+
+    deployment = create_deployment().start_service()
+    deployment.publish_round()
+    bundle = deployment.root / "bundle"
+    with HttpProxy(deployment, refuse_pages) as proxy:
+        options = ["--trust", deployment.trust_path, "--url", proxy.url, "--json"]
+        for command in [["audit"], ["result", 1, "--output", bundle]]:
+            error = deployment.run(*command, *options, exit_code=1)
+            assert all(text in error for text in ["lost them", "0.5.0", "--without-commitments"])
+            output = deployment.run(*command, *options, "--without-commitments")
+            assert '"audited":true,"commitments_added":false' in output
+    assert (bundle / "sum.npy").exists()
 
 
 def test_a_backup_restores_the_commitments(create_deployment):

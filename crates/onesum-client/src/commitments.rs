@@ -5,10 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onesum_protocol::api::{ErrorCode, build_commitments_path};
 use onesum_protocol::{
-    COMMITMENTS_HEADER, MemberList, VerificationError, VerifiedOutcome, compute_commitment_expiry,
+    COMMITMENTS_HEADER, MemberList, RoundNumber, VerificationError, VerifiedOutcome,
+    compute_commitment_expiry,
 };
 
 use crate::{Aggregators, Client, ClientError, Wait};
+
+/// Bounds the search for a certificate after lost outcomes. It suffices for about 8,000,000 lost rounds.
+const MAX_OUTCOME_PROBE_COUNT: usize = 48;
 
 impl Client {
     /// Returns the commitment list that `members` signed. Returns `None` only if signed records show that
@@ -40,7 +44,10 @@ impl Client {
             Err(_) if self.is_absence_proven(outcome).await? => Ok(None),
             Err(error) => Err(match error.code() {
                 Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost | ErrorCode::NotFound) => {
-                    VerificationError::CommitmentsMissing(error.to_string()).into()
+                    let detail = format!(
+                        "{error}. Its stores may have lost them, it may still run release 0.5.0, or it may withhold them"
+                    );
+                    VerificationError::CommitmentsMissing(detail).into()
                 }
                 _ => error,
             }),
@@ -86,15 +93,41 @@ impl Client {
         Ok(())
     }
 
-    /// Whether a link excuses the round, or the outcome exists with which its commitments expire.
+    /// Whether a link excuses the round, or a certificate shows that its commitments have expired.
     async fn is_absence_proven(&self, outcome: &VerifiedOutcome) -> Result<bool, ClientError> {
         if outcome.may_lack_commitments(&self.get_latest_trust().task) {
             return Ok(true);
         }
         let expiry = compute_commitment_expiry(outcome.outcome().round());
-        match self.fetch_outcome(expiry, Wait::NonBlocking).await {
-            Ok(_) => Ok(true),
-            Err(_) => Ok(outcome.may_lack_commitments(&self.fetch_epochs().await?.task)),
+        Ok(self.has_outcome_since(expiry).await
+            || outcome.may_lack_commitments(&self.fetch_epochs().await?.task))
+    }
+
+    /// Whether the service has a certificate of `first_round` or a later round. A restore loses a range of
+    /// outcomes, so an exponential search looks between the lost and the pending ones. Unlike a request for the
+    /// open round, it also works after the task has ended.
+    async fn has_outcome_since(&self, first_round: RoundNumber) -> bool {
+        let (mut start, mut end, mut round) = (first_round.0, None, first_round);
+        for _ in 0..MAX_OUTCOME_PROBE_COUNT {
+            let mut result = self.fetch_outcome(round, Wait::NonBlocking).await;
+            // A cache keeps `outcome_pending` for a second after the commitments have expired.
+            if result.as_ref().is_err_and(ClientError::is_end_of_chain) {
+                result = self.confirm_pending_outcome(round).await;
+            }
+            match result {
+                Ok(_) => return true,
+                Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => {
+                    start = round.0.saturating_add(1);
+                }
+                Err(error) if error.is_end_of_chain() => end = Some(round.0),
+                Err(_) => break,
+            }
+            round = RoundNumber(match end {
+                None => start.saturating_add(start - first_round.0),
+                Some(end) if start < end => start.midpoint(end),
+                Some(_) => break,
+            });
         }
+        false
     }
 }

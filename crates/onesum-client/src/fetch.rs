@@ -494,8 +494,13 @@ impl Client {
             Err(error) => {
                 // Withheld commitments must not hide a proof of fraud.
                 self.verify_files(files, round, None).await?;
-                // The whole result may have expired during the download.
-                match self.download_members(outcome).await {
+                // The whole result may have expired, although a cache still has the sum and the member list.
+                let (path, digest) = (build_members_path(round), outcome.outcome().list_digest);
+                match (self
+                    .aggregators
+                    .download(&path, digest, outcome.list_size()))
+                .await
+                {
                     Err(expiry) if expiry.code() == Some(ErrorCode::ResultExpired) => Err(expiry),
                     _ => Err(error),
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use onesum_client::{Bundle, ClientError, RoundResult, Wait};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
-    COMMITMENT_RETENTION_ROUNDS, Digest, MemberList, RoundNumber, VerificationError,
+    COMMITMENT_RETENTION_ROUNDS, Digest, Document, MemberList, RoundNumber, VerificationError,
 };
 use tempfile::TempDir;
 
@@ -97,6 +97,71 @@ async fn withheld_commitments_fail_the_audit_until_a_certificate_shows_their_exp
         let (result, bundle) = audit_round(&mock).await.unwrap();
         assert!(!result.are_commitments_added && bundle.commitments.is_none());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_after_lost_outcomes_proves_the_expiry() {
+    assert_eq!(
+        ROUND.advance_by(COMMITMENT_RETENTION_ROUNDS),
+        RoundNumber(22)
+    );
+    let lost_paths = [
+        "/22/outcome",
+        "/23/outcome",
+        "/24/outcome",
+        "/25/outcome",
+        "/26/outcome",
+    ];
+    for lost_count in 1..=lost_paths.len() {
+        let mock = build_mock();
+        mock.inject_always(
+            "/commitments/",
+            Fault::Reject(ErrorCode::ResultExpired, None),
+        );
+        for path in &lost_paths[..lost_count] {
+            mock.inject_always(path, Fault::Reject(ErrorCode::OutcomeLost, None));
+        }
+        assert!(matches!(
+            audit_round(&mock).await,
+            Err(ClientError::Verification(
+                VerificationError::CommitmentsMissing(_)
+            ))
+        ));
+        add_outcome(&mock, RoundNumber(22 + lost_count as u64));
+        assert!(!audit_round(&mock).await.unwrap().0.are_commitments_added);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_pending_outcome_does_not_hide_the_expiry() {
+    let mock = build_mock();
+    add_outcome(&mock, RoundNumber(22));
+    mock.inject_always(
+        "/commitments/",
+        Fault::Reject(ErrorCode::ResultExpired, None),
+    );
+    mock.inject_always(
+        "node9 /22/outcome",
+        Fault::Reject(ErrorCode::OutcomePending, None),
+    );
+    let client = mock.build_cached_client();
+    let audit = client.audit_round(ROUND, None, Wait::NonBlocking);
+    assert!(!audit.await.unwrap().0.are_commitments_added);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_member_list_does_not_hide_the_expiry_of_the_result() {
+    let mock = build_mock();
+    let members = get_published_round().members.to_bytes();
+    mock.inject_always("node9 /members$", Fault::AnswerFromCache(Some(members), 60));
+    for pattern in ["/members$", "/commitments/"] {
+        mock.inject_always(pattern, Fault::Reject(ErrorCode::ResultExpired, None));
+    }
+    let client = mock.build_cached_client();
+    let audit = client.audit_round(ROUND, None, Wait::NonBlocking);
+    let error = audit.await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::ResultExpired), "{error}");
+    assert!(mock.count_requests("/commitments/") > 0);
 }
 
 #[tokio::test(start_paused = true)]

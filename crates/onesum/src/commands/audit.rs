@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use onesum_client::Wait;
 
 use super::client_arguments::{ClientArguments, RoundRange, is_round_expired, skip_expired};
+use super::commitment_arguments::{CommitmentArguments, explain_audit_error};
 use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
 use crate::progress::ProgressDisplay;
@@ -20,6 +21,8 @@ pub struct Arguments {
     /// Wait for rounds that have no outcome yet; without --to, never stop
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    commitments: CommitmentArguments,
     #[command(flatten)]
     fraud: FraudArguments,
     /// Print one JSON object per round
@@ -49,11 +52,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 }
             };
             let round = outcome.outcome().round();
-            let audit = || client.audit_outcome(&outcome, None);
+            let audit = || arguments.commitments.audit_outcome(&client, &outcome);
             let audit = skip_expired(client.retry_if_waiting(arguments.wait, audit).await);
-            let audit = audit.map_err(|error| arguments.fraud.save_proof(error));
+            let audit = audit.map_err(|error| explain_audit_error(error, &arguments.fraud));
             let summary = match audit.with_context(|| format!("round {round}"))? {
-                Some((result, _)) => {
+                Some(result) => {
                     audited_round = Some(round);
                     ResultSummary::from_result(&result)
                 }

@@ -17,6 +17,7 @@ pub mod certificates;
 pub mod check;
 pub mod check_in;
 pub mod close;
+mod commitment_arguments;
 pub mod configure;
 pub mod confirm;
 pub mod delegate_enrolment;

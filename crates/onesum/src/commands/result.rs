@@ -11,6 +11,7 @@ use onesum_protocol::{RoundNumber, VerificationError};
 
 use super::EXIT_ROUND_ABORTED;
 use super::client_arguments::{ClientArguments, apply_round_spec, parse_round};
+use super::commitment_arguments::{CommitmentArguments, explain_audit_error};
 use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
 use super::tensor_arguments::DecodeArguments;
@@ -30,6 +31,8 @@ pub struct Arguments {
     /// Wait until the round has an outcome
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    commitments: CommitmentArguments,
     /// Also check that the result includes this receipt's update
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -79,9 +82,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             result => {
                 let (outcome, has_waited) = result?;
-                let download = || client.download_bundle(&outcome);
+                let download = || arguments.commitments.download_bundle(&client, &outcome);
                 let bundle = (client.retry_if_waiting(has_waited, download).await)
-                    .map_err(|error| arguments.fraud.save_proof(error))?;
+                    .map_err(|error| explain_audit_error(error, &arguments.fraud))?;
                 let schema = match mean_writer.needs_schema() {
                     true => client.fetch_schema(outcome.round().task()).await?,
                     false => None,
