@@ -246,6 +246,7 @@ impl TaskRuntime {
             lifecycle: self.lifecycle.clone(),
             rows: RowReader::new(self.task.blobs.clone()),
             pins: Default::default(),
+            page_pins: Default::default(),
             detached_reads: Default::default(),
         });
         let metrics = MetricReader::new(

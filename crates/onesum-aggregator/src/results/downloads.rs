@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
-    DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome,
-    compute_commitment_expiry,
+    COMMITMENT_RETENTION_ROUNDS, DeviceId, Digest, InclusionProof, RoundNumber, Verdict,
+    VerifiedOutcome, compute_commitment_expiry,
 };
 use onesum_runtime::unwrap_joined;
+use onesum_state::blobs::parse_round;
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_storage::BlobName;
 use onesum_transport::ConnectionHandle;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::archive::{Archive, is_recent};
 use super::pins::DownloadPins;
 use super::rows::{FilePart, RowReader};
+use crate::error::AggregatorError;
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -27,6 +29,9 @@ use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 /// How long a request waits for the read that shows whether a round is still pending. A client
 /// waits longer for a silent node.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long the download of a page may keep the memory of rows from another page. A closed one resumes by range.
+const CONTENDED_PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The most reads of files that can outlast their requests.
 const MAX_DETACHED_READ_COUNT: usize = 64;
@@ -64,6 +69,8 @@ pub(crate) struct Downloads {
     pub lifecycle: Arc<Lifecycle>,
     pub rows: RowReader,
     pub pins: DownloadPins,
+    /// The downloads of the pages from [`RowReader::read_page`].
+    pub page_pins: DownloadPins<COMMITMENT_RETENTION_ROUNDS>,
     pub detached_reads: DetachedReads,
 }
 
@@ -190,16 +197,30 @@ impl Downloads {
         Ok(apply_storage_timeout(self.archive.find_commitment_page(round, page_index)).await??)
     }
 
-    /// Reads the page `name` for a download on `connection`.
+    /// Reads the page `name` for a download on `connection`. If other downloads hold all the memory for old
+    /// rounds' files, it uses that of rows, so that they cannot block an audit.
     pub async fn load_commitment_page(
         &self,
         name: BlobName,
         connection: Option<&ConnectionHandle>,
     ) -> RequestResult<Bytes> {
         start_long_response(connection)?;
-        let archive = Arc::clone(&self.archive);
-        let read = async move { archive.load_commitment_page(&name).await };
-        Ok(self.detached_reads.run_read(read).await??)
+        let (archive, read_name) = (Arc::clone(&self.archive), name.clone());
+        let read = async move { archive.load_commitment_page(&read_name).await };
+        match self.detached_reads.run_read(read).await? {
+            Err(error) if is_download_limit(&error) => {}
+            result => return Ok(result?),
+        }
+        let page = apply_storage_timeout(self.rows.read_page(&name)).await?;
+        if page.as_ref().is_err_and(is_download_limit) {
+            self.page_pins.close_slow_downloads(CONTENDED_PAGE_TIMEOUT);
+        }
+        Ok(match connection.zip(parse_round(&name)) {
+            Some((connection, round)) => {
+                (self.page_pins).pin_file(round, page?, connection.get_close_token())
+            }
+            None => page?,
+        })
     }
 
     pub async fn prove_inclusion(
@@ -259,6 +280,13 @@ impl Downloads {
             return Err(error);
         }
         Ok(head)
+    }
+}
+
+fn is_download_limit(error: &AggregatorError) -> bool {
+    match error {
+        AggregatorError::Shared(error) => is_download_limit(error),
+        _ => matches!(error, AggregatorError::TooManyOldDownloads),
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::RoundNumber;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// The `ROUND_COUNT` of the downloads of results.
@@ -18,7 +20,8 @@ pub(crate) struct DownloadPins<const ROUND_COUNT: u64 = MAX_PINNED_ROUND_COUNT>(
 
 #[derive(Default)]
 struct State {
-    close_tokens: BTreeMap<(RoundNumber, u64), CancellationToken>,
+    /// Each download's token, with the time of its start.
+    close_tokens: BTreeMap<(RoundNumber, u64), (CancellationToken, Instant)>,
     download_count: u64,
 }
 
@@ -40,13 +43,24 @@ impl<const ROUND_COUNT: u64> DownloadPins<ROUND_COUNT> {
         while let Some(oldest) = state.close_tokens.first_entry()
             && oldest.key().0.advance_by(ROUND_COUNT) <= round
         {
-            oldest.remove().cancel();
+            oldest.remove().0.cancel();
         }
         state.download_count += 1;
         let key = (round, state.download_count);
-        state.close_tokens.insert(key, close_token);
+        state
+            .close_tokens
+            .insert(key, (close_token, Instant::now()));
         let state = Arc::clone(&self.0);
         Bytes::from_owner(PinnedFile { bytes, state, key })
+    }
+
+    /// Closes the downloads that have lasted `max_duration` or longer.
+    pub fn close_slow_downloads(&self, max_duration: Duration) {
+        for (close_token, started_at) in self.0.lock().close_tokens.values() {
+            if started_at.elapsed() >= max_duration {
+                close_token.cancel();
+            }
+        }
     }
 }
 
@@ -84,5 +98,19 @@ mod tests {
             [finished, slow.1, later.1].map(|token| token.is_cancelled()),
             [false, true, false]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_downloads_that_reach_the_max_duration_are_closed() {
+        let (pins, max_duration) = (<DownloadPins>::default(), Duration::from_secs(5));
+        let (mut tokens, mut files) = (Vec::new(), Vec::new());
+        for _ in 0..2 {
+            let token = CancellationToken::new();
+            files.push(pins.pin_file(RoundNumber::FIRST, "page".into(), token.clone()));
+            tokens.push(token);
+            tokio::time::advance(max_duration / 2).await;
+        }
+        pins.close_slow_downloads(max_duration);
+        assert!(tokens[0].is_cancelled() && !tokens[1].is_cancelled());
     }
 }

@@ -1,7 +1,7 @@
 //! Reads single rows of an old round's result from the stores, so that a device's routine check
-//! does not load the whole file.
+//! does not load the whole file. It also reads a page of commitments that finds the archive's memory in use.
 //!
-//! Invariant: it returns only bytes that the round's outcome certifies, since a cache may keep them for ever.
+//! Invariant: it returns only rows that the round's outcome certifies, since a cache may keep them for ever.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use onesum_storage::{BlobName, BlobStore};
 use tokio::sync::Semaphore;
 
 use super::archive::{OldFile, configure_cache};
+use crate::error::{AggregatorError, Result};
 
 const CACHED_INDEX_COUNT: u64 = 16;
 
@@ -24,6 +25,12 @@ const MAX_PART_SIZE: usize = 128 << 10;
 pub(crate) const MAX_LOADED_PART_COUNT: usize = 64;
 
 pub(crate) const MAX_LOADED_ROW_BYTES: u64 = (MAX_PART_SIZE * MAX_LOADED_PART_COUNT) as u64;
+
+/// The parts that one page of commitments takes: 2 MiB of commitments, and 512 members' headers.
+const PARTS_PER_PAGE: u32 = 18;
+
+/// The most pages of commitments in the memory of the parts. The other parts stay free for rows.
+const MAX_LOADED_PAGE_COUNT: usize = 2;
 
 /// Consecutive bytes of a file.
 pub(crate) struct FilePart {
@@ -47,6 +54,7 @@ pub(crate) struct RowReader {
     /// By the digest of the result: its index, and the bytes of that.
     indexes: Cache<Digest, (Arc<RowIndex>, Bytes)>,
     permits: Arc<Semaphore>,
+    page_permits: Arc<Semaphore>,
 }
 
 impl RowReader {
@@ -55,7 +63,21 @@ impl RowReader {
             blobs,
             indexes: configure_cache(CACHED_INDEX_COUNT).build(),
             permits: Semaphore::new(MAX_LOADED_PART_COUNT).into(),
+            page_permits: Semaphore::new(MAX_LOADED_PAGE_COUNT).into(),
         }
+    }
+
+    /// Reads the page of commitments `name` into the memory of the parts. No cache keeps it, so its permits
+    /// return when its download ends.
+    pub async fn read_page(&self, name: &BlobName) -> Result<Bytes> {
+        let (Ok(page_permit), Ok(part_permits)) = (
+            Arc::clone(&self.page_permits).try_acquire_owned(),
+            Arc::clone(&self.permits).try_acquire_many_owned(PARTS_PER_PAGE),
+        ) else {
+            return Err(AggregatorError::TooManyOldDownloads);
+        };
+        let bytes = OldFile::hold_permit(self.blobs.get(name).await?, part_permits);
+        Ok(OldFile::hold_permit(bytes, page_permit))
     }
 
     /// Returns a part of the result of `verified` that includes the range which `select_range` returns

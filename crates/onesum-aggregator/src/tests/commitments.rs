@@ -7,6 +7,7 @@ use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code};
 use crate::batches::BatchList;
+use crate::results::MAX_LOADED_OLD_FILES;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
 
@@ -82,6 +83,41 @@ async fn the_finalizer_stores_the_pages_that_the_leader_could_not() {
     let node = cluster.start_node().await;
     cluster.assert_published(&node, &phones).await;
     assert_commitments(&cluster, &node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_downloads_of_old_files_do_not_block_the_pages() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let old_rounds = (1..=MAX_LOADED_OLD_FILES + 1).map(RoundNumber);
+    for round in old_rounds.clone() {
+        cluster.fill_round(&node, 1).await;
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+    }
+    let latest_round = RoundNumber(MAX_LOADED_OLD_FILES + 2);
+    cluster.fill_round(&node, 1_000).await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, latest_round).await;
+
+    let archive = node.state.upgrade().unwrap().archive.clone();
+    let head = cluster.read_head().await;
+    // An unfinished download holds its file in the same way.
+    let mut held_files = Vec::new();
+    for round in old_rounds {
+        let verified = archive.load_outcome(&head, round).await.unwrap();
+        let digest = verified.outcome().list_digest;
+        held_files.extend(archive.load_result_file(&head, round, digest).await.ok());
+    }
+    let name = wait_for_value(async || archive.find_commitment_page(latest_round, 0).await.ok());
+    let error = archive.load_commitment_page(&name.await).await.unwrap_err();
+    assert!(error.to_string().contains("too many files"), "{error}");
+    // More requests than the two permits for pages show that each returns its permit.
+    for page_index in [0, 1, 0, 1] {
+        let path = build_commitments_path(latest_round, page_index);
+        let page = wait_for_value(async || node.get(&path).await.ok()).await;
+        assert!(page.starts_with(&COMMITMENTS_HEADER));
+    }
 }
 
 #[test]
