@@ -342,3 +342,23 @@ def test_a_backup_that_cannot_copy_still_prunes_every_task(start_deployment):
     assert list(deployment.backup.glob("**/results/1/*")) == []
     (deployment.backup / "blobs/outcomes/0/2").unlink()
     deployment.run_admin("restore", deployment.backup)
+
+
+def test_repair_reports_a_lost_page_of_commitments(create_deployment):
+    deployment = create_deployment().start_service()
+    deployment.publish_round()
+    deployment.run_admin("backup", deployment.backup)
+
+    def delete_last_page():
+        deployment.stop_nodes("aggregator")
+        for disk in deployment.list_disks():
+            shutil.rmtree(disk / "commitments/1/1", ignore_errors=True)
+
+    delete_last_page()
+    deployment.expect_refusal("repair", "in no store: files of rounds 1 to 1", "restore a backup")
+    deployment.run_admin("restore", deployment.backup)
+    assert "in no store" not in deployment.run_admin("repair")
+
+    delete_last_page()
+    deployment.run_admin("repair", "--accept-lost-results")
+    assert "in no store" not in deployment.run_admin("repair")

@@ -6,8 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Certificate, Digest, Document, Outcome, RoundNumber};
-use onesum_state::blobs::{OUTCOMES, list_archive_directories, list_result_names, parse_round};
+use onesum_protocol::{
+    Certificate, Digest, Document, Outcome, RoundNumber, Task, VerifiedOutcome,
+    compute_commitment_expiry,
+};
+use onesum_state::blobs::{
+    OUTCOMES, build_commitment_directory, list_archive_directories, list_result_names, parse_round,
+};
 use onesum_state::catalogue::{list_missing_schemas, read_records};
 use onesum_state::ledger::{Head, build_task_prefix};
 use onesum_storage::{BlobError, BlobStore, Transaction};
@@ -195,7 +200,9 @@ impl VerifiedLedger<'_> {
             });
         }
         // Results may have expired during the listing.
-        let (retention, mut complete) = (self.read_head().await?.retention, BTreeSet::new());
+        let latest_head = self.read_head().await?;
+        let (retention, mut complete) = (&latest_head.retention, BTreeSet::new());
+        let latest_pending_round = pending_round.max(latest_head.pending_round());
         for name in (names.iter()).filter(|name| name.directory.starts_with(OUTCOMES)) {
             match parse_round(name).filter(|&round| retention.is_expired(round)) {
                 Some(round) => drop(complete.insert(round)),
@@ -205,16 +212,40 @@ impl VerifiedLedger<'_> {
                 },
             }
         }
-        let has_files = |outcome: &&Outcome| {
-            retention.is_expired(outcome.round())
-                || list_result_names(outcome).all(|name| names.contains(&name))
+        let directories = BTreeSet::from_iter(names.iter().map(|name| name.directory.as_str()));
+        let has_pages = |certificate: &Certificate<Outcome>| {
+            compute_commitment_expiry(certificate.statement.round()) < latest_pending_round
+                || (list_required_pages(certificate, task).iter())
+                    .all(|directory| directories.contains(directory.as_str()))
         };
-        let outcomes =
-            (certificates.iter().filter(|one| one.belongs_to(task))).map(|one| &one.statement);
-        complete.extend(outcomes.filter(has_files).map(Outcome::round));
+        let has_files = |certificate: &&Certificate<Outcome>| {
+            let outcome = &certificate.statement;
+            retention.is_expired(outcome.round())
+                || (list_result_names(outcome).all(|name| names.contains(&name))
+                    && has_pages(certificate))
+        };
+        let certificates = certificates.iter().filter(|one| one.belongs_to(task));
+        complete.extend((certificates.filter(has_files)).map(|one| one.statement.round()));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         Ok(finished.filter(|round| !complete.contains(round)).collect())
     }
+}
+
+/// Lists the directories of the pages of commitments without which an audit of `certificate` fails until they
+/// expire. The finalizer stores all of them before it requests the certificate.
+fn list_required_pages(certificate: &Certificate<Outcome>, task: &Task) -> Vec<String> {
+    let outcome = &certificate.statement;
+    // An aborted round has no pages, nor has one with an earlier version of the outcome.
+    if outcome.to_release().is_none() {
+        return Vec::new();
+    }
+    let page_count = VerifiedOutcome::new(certificate.clone(), task, outcome.round())
+        .ok()
+        .filter(|verified| !verified.may_lack_commitments(task))
+        .map_or(0, |verified| {
+            (outcome.members.count).div_ceil(verified.round().commitment_page_length())
+        });
+    Vec::from_iter((0..page_count).map(|index| build_commitment_directory(outcome.round(), index)))
 }
 
 /// Joins consecutive rounds into ranges.
