@@ -65,6 +65,17 @@ def test_the_staged_owner_keys_sign_once_an_update_has_completed_their_rotation(
     assert "repeat `onesum rotate-owner-keys`" in deployment.run_change(*command)
 
 
+def test_the_staged_owner_keys_sign_a_rebuild_from_a_later_backup(create_deployment):
+    deployment = start_hosts(create_deployment, "127.14.85")
+    kill_waiting_command(deployment, "rotate-owner-keys")
+    wait_until(lambda: fetch_status(deployment)["has_pending_link"], "the change is pending")
+    deployment.deliver_files()
+    wait_until(lambda: not fetch_status(deployment)["has_pending_link"], "the change is complete")
+    deployment.run_admin("backup", deployment.backup)
+    lose_hosts(deployment)
+    rebuild_hosts(deployment)
+
+
 def test_a_rebuild_takes_the_zones_of_the_hosts_file(create_deployment):
     deployment = start_hosts(create_deployment, "127.14.2")
     deployment.run_admin("backup", deployment.backup)

@@ -73,19 +73,25 @@ impl Deployment {
         let is_owner = |key: &SigningKey| {
             roster.is_some_and(|roster| roster.authorities.owner_keys.contains(&key.public_key()))
         };
+        (self.find_staged_owner_keys(is_owner)).unwrap_or_else(|| keys.clone())
+    }
+
+    /// Returns staged keys for which `is_candidate` holds, if there are enough to sign.
+    pub(crate) fn find_staged_owner_keys(
+        &self,
+        is_candidate: impl Fn(&SigningKey) -> bool,
+    ) -> Option<[SigningKey; OWNER_THRESHOLD]> {
         let directory = (self.authority_directory).join(layout::STAGED_OWNERS_DIRECTORY);
         let staged = (layout::OWNER_KEY_FILES.iter())
             .filter_map(|name| files::read_key(&directory.join(name)).ok());
-        match Vec::from_iter(staged.filter(is_owner)).first_chunk() {
-            Some(staged) => {
-                tracing::warn!(
-                    "an interrupted rotation has made the keys in {} the owner keys; repeat `onesum rotate-owner-keys` to finish it",
-                    directory.display()
-                );
-                staged.clone()
-            }
-            None => keys.clone(),
-        }
+        let keys = Vec::from_iter(staged.filter(is_candidate))
+            .first_chunk()
+            .cloned()?;
+        tracing::warn!(
+            "signing with the keys that an interrupted rotation has left in {}; repeat `onesum rotate-owner-keys` to finish it",
+            directory.display()
+        );
+        Some(keys)
     }
 
     /// Like [`Self::read_owner_keys`], for keys of the trust file, which sign a genesis.

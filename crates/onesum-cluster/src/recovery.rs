@@ -190,15 +190,18 @@ impl Deployment {
         let foreign_count =
             (self.remove_foreign_histories(&mut histories, admin, &records, inspection)).await?;
         (records.states).extend(histories.iter().map(|one| one.history.certified.clone()));
-        let trust = admin.read_trust().await?;
-        let roster = (inspection.find_latest_state())
-            .map_or(trust.task.roster(), |state| Some(&state.state().roster));
-        let owner_keys = self.select_owner_keys(owner_keys, roster);
         let used_count = self.read_permitted_count().max(foreign_count);
         let request = loop {
-            let signing =
-                admin.sign_recovery(owner_keys.each_ref(), &records, inspection, absent_indexes);
-            let request = signing.await?;
+            let sign_with = async |keys: &[SigningKey; OWNER_THRESHOLD]| {
+                (admin.sign_recovery(keys.each_ref(), &records, inspection, absent_indexes)).await
+            };
+            let request = match sign_with(owner_keys).await {
+                // The base of the recovery may follow a rotation whose command was interrupted.
+                Err(error @ AdminError::UnknownOwnerKey(_)) => {
+                    sign_with(&self.find_staged_owner_keys(|_| true).ok_or(error)?).await?
+                }
+                result => result?,
+            };
             // A host or a delegate can remember an attempt that a restored ledger and authority lack.
             if Some(request.to_proposal().recovery_count) > used_count {
                 break request;
