@@ -139,6 +139,7 @@ Read these first. They explain most of the design.
 - [promise-check-0-5](promise-check-0-5.md): Checking the promises of release 0.5 from outside
 - [protocol-version-2](protocol-version-2.md): Two protocol versions in one set of types
 - [public-norm-proof](public-norm-proof.md): Format 3's proof: row commitments that replicas verify, and split seeds
+- [published-commitments](published-commitments.md): Publishing the members' commitments
 - [python-binding](python-binding.md): The Python binding
 - [python-packages](python-packages.md): A Python client without the servers
 - [quantized-training-loss](quantized-training-loss.md): The loss of training on quantized updates
@@ -167,6 +168,7 @@ Read these first. They explain most of the design.
 - [rounding-error-under-adam](rounding-error-under-adam.md): The rounding error under Adam
 - [routine-check](routine-check.md): The routine check's sample
 - [scaling](scaling.md): Scaling on one host
+- [second-reading-of-tests](second-reading-of-tests.md): A second reading of the changed tests
 - [secrets-and-swap](secrets-and-swap.md): Keeping secrets out of swap
 - [seed-check](seed-check.md): The seed check, the column weights and the validator
 - [send-queue](send-queue.md): The client's send queue

@@ -45,8 +45,8 @@ A model that wrote none of these changes read them, each beside the product code
 | A dense change far below the rounding error (0e43c5d4) | 255 rounds instead of one | Weaker, sound: one mean cannot tell 0.1 deviations from none. The mean step has the same bound |
 | A model's clip norm (b938a69d) | A schema for adaptive clipping | Weaker, sound: the earlier schemas now refuse such a clip norm, which is tested |
 | A repeated `replace-host` (af533164) | Requires a working member, instead of the same one | As strict for an operator: the host joins, and keeps its data across a restart |
-| `slow_uploads_that_pause_or_restart_once_keep_their_slots` (1f16eb71) | The round has its floor | Weaker, sound, and a real cost: under the floor, an honest slow upload can now lose its slot. A new test requires seven of eight to finish |
-| Uploads that never finish (1f16eb71) | An expected failure passes | Stricter. A narrower expected failure remains, for a series of such uploads |
+| `slow_uploads_that_pause_or_restart_once_keep_their_slots` (1f16eb71) | The round has its floor | Undone since, with the preemption. It was weaker, and a real cost: under the floor, an honest slow upload can now lose its slot. A new test requires seven of eight to finish |
+| Uploads that never finish (1f16eb71) | An expected failure passes | Undone since. It was stricter, with a narrower expected failure for a series of such uploads |
 | A slow store's later certificate, and a second zone's last store (99cf2300) | Write their states directly | As strict: the same assertions |
 | A trainer's fallback from a cache (7cd72ef3) | A shorter first wait | Stricter: the wait now ends before the retries do |
 | The service tests' `empty_directory` (c49cbdb7) | Repeats the removal | As strict: only while a running node writes there |

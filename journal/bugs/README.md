@@ -12,20 +12,25 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
 - [accepted-reshape-stops-service](accepted-reshape-stops-service.md): An accepted reshape stopped the service
 - [accepted-task-waits-for-shrunk-task](accepted-task-waits-for-shrunk-task.md): After two reshapes, a created task had no memory
+- [adam-drops-rare-word](adam-drops-rare-word.md): FedAdam withheld a rare word's change that exceeded the rounding error
 - [adam-freezes-dense-tensor](adam-freezes-dense-tensor.md): FedAdam never moved a dense tensor whose change was near the rounding error
+- [adam-moves-rows-with-small-updates](adam-moves-rows-with-small-updates.md): FedAdam moved untouched rows if the updates were small
+- [adam-moves-untyped-words](adam-moves-untyped-words.md): FedAdam moved the rows of words that no device had typed
 - [adaptive-clip-norm-collapses](adaptive-clip-norm-collapses.md): Adaptive clipping drove the clip norm to zero
+- [adaptive-norm-jumps-after-upgrade](adaptive-norm-jumps-after-upgrade.md): The changelog's reshape for adaptive clipping multiplied the noise
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
 - [added-aggregator-deletes-retained-results](added-aggregator-deletes-retained-results.md): An added aggregator deleted retained results
 - [added-aggregator-extends-round](added-aggregator-extends-round.md): An added aggregator doubled an underfilled round
 - [added-aggregator-ignores-s3](added-aggregator-ignores-s3.md): An added aggregator signed receipts on other stores
 - [aggregator-activates-retired-binary](aggregator-activates-retired-binary.md): An aggregator could make the replicas run a retired binary
-- [aggregator-with-credential-adds-offset](aggregator-with-credential-adds-offset.md): A hostile aggregator with one credential adds an offset that verifies (open)
+- [aggregator-with-credential-adds-offset](aggregator-with-credential-adds-offset.md): A hostile aggregator with one credential adds an offset that verifies (fixed later)
 - [announced-deadline-is-early](announced-deadline-is-early.md): `remaining_ms` stayed half a second short, and uploads started after it
 - [announced-deadline-moves-earlier](announced-deadline-moves-earlier.md): A round closed before an announced deadline
 - [app-upgrade-loses-padded-upload](app-upgrade-loses-padded-upload.md): An upgraded app could not read its stored upload
 - [archive-enlargement-stops-aggregators](archive-enlargement-stops-aggregators.md): The advice of `repair` stopped every aggregator
 - [archive-growth-loses-schema](archive-growth-loses-schema.md): After `configure --archive`, empty stores answered for the one with the data
 - [audit-believes-expiry](audit-believes-expiry.md): One unsigned `result_expired` made `audit` skip a round
+- [audit-cannot-add-commitments](audit-cannot-add-commitments.md): An audit could not add the members' commitments
 - [audit-skips-published-epoch](audit-skips-published-epoch.md): `audit` counted a published epoch as aborted
 - [backup-after-recovery-expires-results](backup-after-recovery-expires-results.md): A backup between `recover` and the start expired retained results
 - [backup-before-budget-spends-without-limit](backup-before-budget-spends-without-limit.md): A backup from before the budget spent without limit
@@ -41,6 +46,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [backup-skips-expired-results](backup-skips-expired-results.md): `backup` did not verify the results of which it had the only copy
 - [balancer-keeps-failing-aggregator](balancer-keeps-failing-aggregator.md): An idle task made the load balancer keep devices on a failing aggregator
 - [big-endian-bfloat16-is-misread](big-endian-bfloat16-is-misread.md): Python misread a big-endian bfloat16 array
+- [bit-flip-aborts-round](bit-flip-aborts-round.md): A bit that flipped after a validation aborted the round
 - [bucket-blocks-host-commands](bucket-blocks-host-commands.md): With a bucket, no separate host could move
 - [budget-option-resets-dishonest-share](budget-option-resets-dishonest-share.md): `--privacy-budget` weakened the stored budget
 - [budget-refuses-last-round](budget-refuses-last-round.md): A budget for N rounds admitted N - 1
@@ -54,8 +60,10 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [cache-fallback-misses-round](cache-fallback-misses-round.md): With a cache's origin down, devices missed short rounds
 - [cache-serves-stale-check-in](cache-serves-stale-check-in.md): With a silent origin, the sample cache offered a round that had ended
 - [cache-serves-stale-pending](cache-serves-stale-pending.md): The sample cache called an outcome pending for a minute
+- [cache-turns-expiry-into-failed-audit](cache-turns-expiry-into-failed-audit.md): An audit through a cache reported an expired result as withheld commitments
 - [cached-outcome-wedges-trainer](cached-outcome-wedges-trainer.md): A cached outcome of a lost round stopped the trainer at every start
 - [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
+- [cached-pending-outcome-fails-audit](cached-pending-outcome-fails-audit.md): An audit through a cache failed just after its commitments had expired
 - [catch-up-spreads-forged-mark](catch-up-spreads-forged-mark.md): One lying replica aborted rounds once another host rebooted
 - [certificate-directory-exposes-authority](certificate-directory-exposes-authority.md): A certificate's directory gave an aggregator the authority's keys
 - [certificate-outside-node-is-not-reloaded](certificate-outside-node-is-not-reloaded.md): A certificate outside the node's directory was never reloaded
@@ -70,35 +78,40 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [close-keeps-mistyped-duration](close-keeps-mistyped-duration.md): A round's mistyped duration passed to every later round
 - [close-shortens-planned-round](close-shortens-planned-round.md): `onesum close` moved later deadlines earlier if the trainer set durations
 - [colluding-members-reveal-update](colluding-members-reveal-update.md): Colluding members, or a model of its own, reveal a device's update (open)
+- [command-skips-exiting-etcd-member](command-skips-exiting-etcd-member.md): A command did not start an etcd member that was still exiting
 - [commands-ignore-directory-token](commands-ignore-directory-token.md): `backup` and `remove-store` trusted a missing mount
-- [commands-succeed-on-etcd-copy](commands-succeed-on-etcd-copy.md): `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (open)
+- [commands-succeed-on-etcd-copy](commands-succeed-on-etcd-copy.md): `close`, `abort`, `repair` and `backup` succeed on a recent file copy of etcd (fixed later)
 - [commands-succeed-on-unadopted-ledger](commands-succeed-on-unadopted-ledger.md): `close`, `abort` and `repair` succeeded on a ledger that was not the task's
-- [commands-succeed-without-replicas](commands-succeed-without-replicas.md): `close`, `abort` and `repair` succeed on an unadopted ledger while no replica answers (open)
+- [commands-succeed-without-replicas](commands-succeed-without-replicas.md): `close`, `abort` and `repair` succeed on an unadopted ledger while no replica answers (fixed later)
 - [concurrent-backup-drops-revocation](concurrent-backup-drops-revocation.md): The slower of two backups removed the other's revocation
 - [configure-ignores-reshape-of-default](configure-ignores-reshape-of-default.md): `configure` ignored a reshape of `default`
 - [confinement-permits-metadata-changes](confinement-permits-metadata-changes.md): A confined node could change the metadata of files that it may only read
 - [confirm-ignores-ledger-version](confirm-ignores-ledger-version.md): `onesum confirm` ran on an unmigrated deployment
 - [confirm-leaves-replica-unconfirmed](confirm-leaves-replica-unconfirmed.md): After `onesum confirm`, one replica down kept most tasks from starting
 - [confirmation-ignores-receipt](confirmation-ignores-receipt.md): Devices with lost receipts confirmed a reverted disk
-- [connection-limit-collapses-intake](connection-limit-collapses-intake.md): At the limit of connections, reconnections keep intake low (open)
+- [connection-limit-collapses-intake](connection-limit-collapses-intake.md): At the limit of connections, reconnections kept intake low
 - [copied-etcd-aborts-live-round](copied-etcd-aborts-live-round.md): An aggregator on a file copy of etcd aborted the live round
 - [copied-store-displaces-original](copied-store-displaces-original.md): A copy of a store's files displaced the original
 - [copy-after-recovery](copy-after-recovery.md): A copy from just after a recovery published rounds again
 - [copy-displaces-added-store](copy-displaces-added-store.md): A copy displaced an added store
+- [cpu-metric-has-whole-seconds](cpu-metric-has-whole-seconds.md): `simulate` could report no server CPU time for a running deployment
 - [current-client-fails-on-earlier-aggregator](current-client-fails-on-earlier-aggregator.md): A client could not upload to an earlier aggregator of the same release
 - [cut-leader-blocks-repair](cut-leader-blocks-repair.md): Nobody repaired a store that only the leader could not reach
 - [cut-off-aggregator-serves-old-catalogue](cut-off-aggregator-serves-old-catalogue.md): An aggregator without a ledger served its old catalogue
 - [damaged-blob-blocks-store-removal](damaged-blob-blocks-store-removal.md): One damaged blob kept `remove-store --accept-lost-results` from finishing
 - [damaged-old-record-fails-backups](damaged-old-record-fails-backups.md): One damaged, superseded task record failed every backup and restore
+- [dead-cache-costs-submit-its-round](dead-cache-costs-submit-its-round.md): A dead cache made `onesum submit` miss its round
 - [dead-nameserver-fails-commands](dead-nameserver-fails-commands.md): A silent first nameserver still failed the operator's commands
 - [dead-nameserver-stops-service](dead-nameserver-stops-service.md): One silent nameserver stopped the service
 - [decode-sum-inflates-standard-errors](decode-sum-inflates-standard-errors.md): `decode_sum` inflated standard errors
 - [decoding-ignores-model-clip-norm](decoding-ignores-model-clip-norm.md): Decoding without the model gave a scaled mean
 - [default-precision-moves-untouched-weights](default-precision-moves-untouched-weights.md): The guide's defaults moved weights that no device had changed
+- [default-task-binds-no-model](default-task-binds-no-model.md): A task without a schema bound no model by default
 - [default-task-wraps-sum](default-task-wraps-sum.md): Accepted uploads wrapped the default task's sum
 - [deferred-client-gives-up-early](deferred-client-gives-up-early.md): A Python client from an outage gave up a named round after 15 s
 - [delegate-raises-norm-bound](delegate-raises-norm-bound.md): A delegate could raise the first task's norm bound without limit
 - [device-ignores-policy-after-recovery](device-ignores-policy-after-recovery.md): After a recovery from a backup, devices never fetched the new policy
+- [device-snapshot-repeats-update](device-snapshot-repeats-update.md): A device on a snapshot sends one update into two rounds (open)
 - [different-absence-claims-confirm-each-other](different-absence-claims-confirm-each-other.md): Claims of a loss confirmed a false claim of expiry
 - [different-tensors-count-as-repeated](different-tensors-count-as-repeated.md): Two tensors that swapped their values counted as one update
 - [directory-requests-restart](directory-requests-restart.md): A directory named `.restart` restarted its node
@@ -106,8 +119,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [down-store-stalls-trainer-after-recovery](down-store-stalls-trainer-after-recovery.md): After a recovery with one store down, the trainer never started the new epoch
 - [drain-restarts-slow-upload](drain-restarts-slow-upload.md): A drain closed the listener at once
 - [draining-node-attracts-nginx-requests](draining-node-attracts-nginx-requests.md): Behind nginx, the drain of one aggregator stopped every device
-- [drill-adopts-during-outage](drill-adopts-during-outage.md): A drill on the live replicas takes over during an outage (open)
+- [drill-adopts-during-outage](drill-adopts-during-outage.md): A drill on the live replicas takes over during an outage (fixed later)
 - [drill-deletes-live-checkpoints](drill-deletes-live-checkpoints.md): A restore drill deleted the live task's checkpoints
+- [drill-history-replaces-production-tasks](drill-history-replaces-production-tasks.md): A delegate's change on a test copy replaced the original's tasks
 - [drill-ledger-erases-live-ratchet](drill-ledger-erases-live-ratchet.md): An aggregator on a drill's ledger erased the live ratchet
 - [drill-on-mounted-directories](drill-on-mounted-directories.md): A drill with the live directories mounted deleted their checkpoints
 - [drill-reaches-added-store](drill-reaches-added-store.md): A backup gave a drill the live task's added stores
@@ -142,18 +156,22 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [etcd-copy-from-before-upgrade-aborts-round](etcd-copy-from-before-upgrade-aborts-round.md): A file copy of etcd from before the upgrade aborted the live round
 - [etcd-member-missed-restore](etcd-member-missed-restore.md): An etcd member that missed a restore served its old data
 - [etcd-rejects-secondary-addresses](etcd-rejects-secondary-addresses.md): Hosts with a secondary address never started
-- [evaluation-task-refuses-model](evaluation-task-refuses-model.md): An evaluation task cannot take a model of 2,000,000 floats
+- [evaluation-task-refuses-model](evaluation-task-refuses-model.md): An evaluation task could not take a model of 2,000,000 floats
 - [expired-round-hides-saved-update](expired-round-hides-saved-update.md): A saved update got the verdict of an unsaved one after its round expired
 - [extended-round-keeps-quota](extended-round-keeps-quota.md): A round that a fault extended granted no reservations
 - [failed-backup-hides-missing-rounds](failed-backup-hides-missing-rounds.md): After a failed backup, `restore` reported rounds that the backup did not hold
 - [failed-disk-keeps-checkpoint-listed](failed-disk-keeps-checkpoint-listed.md): A checkpoint on a failed disk counted as a copy
+- [failed-migration-blocks-return-to-0-5](failed-migration-blocks-return-to-0-5.md): A failed migration left replicas that release 0.5.0 could not start
 - [failed-store-directory-blocks-start](failed-store-directory-blocks-start.md): No aggregator started while one store's mount had failed
 - [failed-take-over-removes-live-store](failed-take-over-removes-live-store.md): A failed take-over removed the live store for good
 - [failed-take-over-still-stops-intake](failed-take-over-still-stops-intake.md): A failed take-over still took the aggregators off their stores
 - [failed-take-over-stops-intake](failed-take-over-stops-intake.md): A failed take-over made every aggregator unready
+- [failed-write-publishes-unrecorded-model](failed-write-publishes-unrecorded-model.md): After a failed write, a trainer published a model that its lineage lacked
+- [failed-write-returns-stale-model](failed-write-returns-stale-model.md): After a failed write, a trainer counted a sum that its model lacked
 - [false-check-in-stops-phone-for-good](false-check-in-stops-phone-for-good.md): One false check-in stopped a phone's job for good
 - [false-rollback-after-growth](false-rollback-after-growth.md): Devices reported a rollback after a growth and a roster change
 - [first-round-migration-orphans-backup](first-round-migration-orphans-backup.md): A backup of 0.1.0 was refused after a migration in round 1
+- [flower-adam-fails-on-frozen-tail](flower-adam-fails-on-frozen-tail.md): Flower's FedAdam failed on a list whose last tensor was frozen
 - [flower-alters-frozen-tensors](flower-alters-frozen-tensors.md): Flower changed tensors that the schema lacks
 - [flower-example-count-metric-drops-update](flower-example-count-metric-drops-update.md): A metric named `num_examples` failed every Flower node
 - [flower-exit-reveals-failure](flower-exit-reveals-failure.md): `sys.exit` in training kept a node out of a round with noise
@@ -163,7 +181,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [flower-frozen-list-stops-counter](flower-frozen-list-stops-counter.md): In a list with a frozen tensor, a counter got the optimizer's step
 - [flower-frozen-tensor-ends-run](flower-frozen-tensor-ends-run.md): A frozen tensor ended a Flower run after its first published round
 - [flower-guard-misses-holders](flower-guard-misses-holders.md): The Flower guard missed two kinds of holder
+- [flower-ignores-reshape](flower-ignores-reshape.md): A Flower run trained nothing after a reshape
 - [flower-momentum-ends-run-after-abort](flower-momentum-ends-run-after-abort.md): An aborted first round ended a run with the legacy `FedAvgM`
+- [flower-node-gives-up-in-outage](flower-node-gives-up-in-outage.md): A Flower node of a named or reshaped task dropped out in a short outage
 - [flower-one-renamed-tensor-moves-last](flower-one-renamed-tensor-moves-last.md): One renamed tensor moved to the end of the mean
 - [flower-outage-ends-run](flower-outage-ends-run.md): An outage ended a Flower run, and lost its model
 - [flower-panic-reveals-failure](flower-panic-reveals-failure.md): A native panic kept a node out of a round with noise
@@ -187,10 +207,12 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [fork-local-cluster-hangs](fork-local-cluster-hangs.md): `LocalCluster` hung in a forked child
 - [fork-two-rounds-ahead-replaces-witness](fork-two-rounds-ahead-replaces-witness.md): A fork that was two outcomes ahead replaced the witness
 - [forked-epoch-undoes-revocation](forked-epoch-undoes-revocation.md): A reinstatement in a fork undid a later revocation
+- [format-displaces-only-archive-store](format-displaces-only-archive-store.md): `set-store --format` put an empty disk in place of the only copy of all results
 - [former-hosts-publish-twice](former-hosts-publish-twice.md): Replicas that returned to their former hosts published again
 - [fourth-delegation-blocks-retirement](fourth-delegation-blocks-retirement.md): A refused `delegate-enrolment` blocked itself and `--retire`
 - [frozen-list-keeps-wide-types](frozen-list-keeps-wide-types.md): A Flower list with a frozen tensor kept the widened types
 - [full-budget-hides-ended-task](full-budget-hides-ended-task.md): New tasks made an ended task's results unavailable
+- [full-chain-leaves-new-replica](full-chain-leaves-new-replica.md): `replace-replica` on a full chain wrote and started a node before it refused
 - [full-disk-blocks-expiry](full-disk-blocks-expiry.md): After a restart on a full disk, a lower `retained_rounds` freed nothing
 - [full-disk-blocks-lower-retention](full-disk-blocks-lower-retention.md): On a full disk, `configure --retained-rounds` failed
 - [full-spill-disk-traps-devices](full-spill-disk-traps-devices.md): A node with a full spill disk stayed ready
@@ -203,11 +225,12 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [growth-outage-uses-up-round](growth-outage-uses-up-round.md): After a growth to six, an outage of two replicas aborted rounds
 - [growth-oversizes-batches](growth-oversizes-batches.md): After `add-replicas`, full batches exceeded the replicas' request limit
 - [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
-- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stays at zero after an outage (open)
+- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stayed at zero after an outage
 - [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
 - [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
 - [high-latency-shrinks-batches](high-latency-shrinks-batches.md): High latency to etcd limited a node to about 8 receipts a second
 - [honest-devices-get-no-verdict](honest-devices-get-no-verdict.md): Honest devices got no verdict
+- [huge-norm-bound-unproved](huge-norm-bound-unproved.md): A migrated `norm_bound` of 2^39 or more is not proved (open)
 - [huge-weight-raises-with-noise](huge-weight-raises-with-noise.md): With noise, a weight of 2^32 was refused
 - [hung-spill-disk-stays-ready](hung-spill-disk-stays-ready.md): A node with a hung spill disk stayed ready
 - [hung-store-directory-blocks-start](hung-store-directory-blocks-start.md): No aggregator started while one store's mount hung
@@ -222,7 +245,10 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [init-from-drops-server-credentials](init-from-drops-server-credentials.md): `init --from` kept no credential of an enrolment server
 - [init-from-ignores-reshape](init-from-ignores-reshape.md): `init --from` reverted a reshaped task to its first options
 - [intake-collapses-without-fault](intake-collapses-without-fault.md): Intake collapsed without any fault
+- [interrupted-backup-fails-restore](interrupted-backup-fails-restore.md): An interrupted backup made `restore` fail
 - [interrupted-follower-skips-round](interrupted-follower-skips-round.md): A signal made a Python follower skip a round
+- [interrupted-owner-rotation-locks-out-owners](interrupted-owner-rotation-locks-out-owners.md): An interrupted rotation of the owner keys locked out every later command
+- [interrupted-replace-host-keeps-lost-certificates](interrupted-replace-host-keeps-lost-certificates.md): An interrupted `replace-host` could not be repeated, and the policy kept the lost certificates
 - [interrupted-tls-rotation-cannot-be-repeated](interrupted-tls-rotation-cannot-be-repeated.md): An interrupted TLS rotation on one host could not be repeated
 - [invalid-url-key-gives-400](invalid-url-key-gives-400.md): A wrong URL key with `%ff` in the path got 400 instead of 404
 - [jitter-delays-retry-past-deadline](jitter-delays-retry-past-deadline.md): After an outage, devices that had been refused returned too late
@@ -244,6 +270,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [kotlin-stale-open-round](kotlin-stale-open-round.md): An old announcement used up an update
 - [kotlin-stays-at-paused-aggregator](kotlin-stays-at-paused-aggregator.md): A phone stayed 90 s at a paused aggregator
 - [kotlin-upload-hangs](kotlin-upload-hangs.md): A mobile upload blocked without end on a silent aggregator
+- [kubernetes-migration-cannot-update-replicas](kubernetes-migration-cannot-update-replicas.md): Under Kubernetes, a migration could not update the replicas
 - [lagging-node-hides-fork](lagging-node-hides-fork.md): A device uploaded to a fork whose announcement had no outcome
 - [lagging-reply-reports-rollback](lagging-reply-reports-rollback.md): An honest aggregator that lost its ledger was reported as rolled back
 - [late-restore-loses-results](late-restore-loses-results.md): A backup that was restored after the activation lost its results
@@ -255,11 +282,13 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [later-backup-loses-revocation](later-backup-loses-revocation.md): A refused backup made the restore of a later one lose a revocation
 - [ledger-of-another-ratchet](ledger-of-another-ratchet.md): A ledger of another ratchet refused every upload
 - [long-chain-blocks-recovery](long-chain-blocks-recovery.md): `onesum recover` failed at 70% of the chain's limit
+- [long-polls-block-downloads](long-polls-block-downloads.md): Long polls could keep out every download
 - [long-runs-are-stale](long-runs-are-stale.md): The long runs predate the code that they vouch for (open)
 - [lookup-calls-witnessed-round-aborted](lookup-calls-witnessed-round-aborted.md): A lookup called a witnessed round aborted
 - [loss-extends-past-longest-duration](loss-extends-past-longest-duration.md): A loss extended a round past its longest duration
 - [lost-aggregator-restarts-joined-nodes](lost-aggregator-restarts-joined-nodes.md): The loss of one permanent aggregator restarted every joined one
 - [lost-batch-file-keeps-signing-receipts](lost-batch-file-keeps-signing-receipts.md): A round whose batch files were lost went on signing receipts
+- [lost-batch-file-publishes-unauditable-round](lost-batch-file-publishes-unauditable-round.md): The command line could not get a certified sum whose commitments were lost
 - [lost-certificate-blocks-device](lost-certificate-blocks-device.md): One store's outage excluded each device that had witnessed a lost certificate
 - [lost-certificate-hides-published-rounds](lost-certificate-hides-published-rounds.md): One lost certificate made all later rounds count as aborted
 - [lost-checkpoint-blocks-rounds](lost-checkpoint-blocks-rounds.md): A checkpoint that every store had lost blocked all later rounds
@@ -289,6 +318,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [migrate-ignores-key-prefix](migrate-ignores-key-prefix.md): `migrate` missed a ledger under another key prefix
 - [migrate-keeps-earlier-enclave](migrate-keeps-earlier-enclave.md): `migrate` said "up to date" while no replica could serve
 - [migrate-misses-released-round](migrate-misses-released-round.md): `migrate` missed a 0.1.0 ledger that was reverted with its stores
+- [migrated-ended-task-forgets-expiry](migrated-ended-task-forgets-expiry.md): A lost ledger soon after a migration turned expired results into lost ones
 - [migrated-reshape-blocks-check-ins](migrated-reshape-blocks-check-ins.md): A reshape of a migrated task locked out new clients
 - [migrated-revocations-are-unprotected](migrated-revocations-are-unprotected.md): `restore` silently lost revocations from before `migrate`
 - [migration-after-0-3-publishes-twice](migration-after-0-3-publishes-twice.md): A task that release 0.3 had migrated still got a second ratchet
@@ -306,9 +336,10 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [named-task-submit-gives-up-early](named-task-submit-gives-up-early.md): `submit --round --task NAME` gave up after 15 s of an outage
 - [new-backup-trusts-lost-ledger](new-backup-trusts-lost-ledger.md): A backup into a new directory succeeded on a lost ledger
 - [new-client-cannot-fetch-grown-model](new-client-cannot-fetch-grown-model.md): A new client could not fetch the model of a task that had grown
+- [new-client-fails-audits-of-0-5](new-client-fails-audits-of-0-5.md): Audits failed against a service that still ran 0.5.0
 - [new-endpoints-drop-model-assignment](new-endpoints-drop-model-assignment.md): A snapshot at new endpoints lost a model assignment
 - [new-task-binds-bucket-of-earlier-release](new-task-binds-bucket-of-earlier-release.md): A new task bound the bucket of a running task of an earlier release
-- [new-task-binds-store-without-certificate](new-task-binds-store-without-certificate.md): A new task binds an earlier release's store that has no certificate of round 1 (open)
+- [new-task-binds-store-without-certificate](new-task-binds-store-without-certificate.md): A new task binds an earlier release's store that has no certificate of round 1 (fixed later)
 - [nginx-starves-downloads](nginx-starves-downloads.md): Behind nginx, one unready aggregator stopped the trainer and most downloads
 - [noise-repeat-leaks](noise-repeat-leaks.md): With noise, a device's absence revealed that its tensors repeated
 - [noisy-update-does-not-wait-for-next-round](noisy-update-does-not-wait-for-next-round.md): With noise, a new update did not wait for the next round
@@ -316,6 +347,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [old-apps-cannot-confirm](old-apps-cannot-confirm.md): Apps of 0.3.0 cannot confirm a reboot
 - [old-backup-loses-reinstatement](old-backup-loses-reinstatement.md): A later backup of 0.3.0 lost its reinstatement
 - [old-host-backup-hides-restore](old-host-backup-hides-restore.md): Hosts with an old trust file missed a restore of the ledger
+- [old-receipt-key-forges](old-receipt-key-forges.md): An old receipt key counted up to a later retirement
 - [old-round-read-is-refused](old-round-read-is-refused.md): An idle aggregator refused a sequential reader of old rounds
 - [old-snapshot-forgets-largest-retention](old-snapshot-forgets-largest-retention.md): An old snapshot forgot the largest retention
 - [old-snapshot-with-models-never-starts](old-snapshot-with-models-never-starts.md): After the restore of an old snapshot with many models, no aggregator started
@@ -326,16 +358,19 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [one-path-names-two-directories](one-path-names-two-directories.md): One path named two directories
 - [one-pending-reply-ends-audit](one-pending-reply-ends-audit.md): One false `outcome_pending` ended an audit
 - [one-receipt-key-stops-failover](one-receipt-key-stops-failover.md): One aggregator with an untrusted receipt key stopped a client
-- [one-replica-reveals-all](one-replica-reveals-all.md): One replica's secrets expose all later updates, and no certificate can be revoked (open)
+- [one-replica-reveals-all](one-replica-reveals-all.md): One replica's secrets expose all later updates, and no certificate can be revoked (fixed later)
+- [one-weight-scales-mean](one-weight-scales-mean.md): One weight scales a mean by up to 73% (open)
 - [orphan-checkpoint-skips-mount-wait](orphan-checkpoint-skips-mount-wait.md): An uncommitted checkpoint made a late mount abort a round at once
 - [other-metrics-get-first-receipt](other-metrics-get-first-receipt.md): An update with other metrics got the first update's receipt
 - [other-stores-become-ready](other-stores-become-ready.md): An aggregator with more or fewer stores became ready
 - [outage-discards-trained-updates](outage-discards-trained-updates.md): An outage made waiting devices discard their updates
+- [outage-gives-outdated-schema](outage-gives-outdated-schema.md): In an outage, a client answered with the schema from before a reshape
 - [outcome-is-served-before-relay](outcome-is-served-before-relay.md): A result was served while no replica held its outcome
 - [overlap-names-closed-round](overlap-names-closed-round.md): With noise, an overlap gave a false `ConflictingUpdate`
 - [overlapping-submit-drops-receipt](overlapping-submit-drops-receipt.md): The slower of two overlapping submissions got no receipt
 - [overlapping-submit-reports-budget](overlapping-submit-reports-budget.md): The slower of two submissions reported the budget instead of the receipt
 - [overlapping-submit-reports-wrong-model](overlapping-submit-reports-wrong-model.md): An overlapping submission called a saved update unused
+- [overload-delays-task-with-long-uploads](overload-delays-task-with-long-uploads.md): An overloaded task kept out a light task whose uploads take long to send
 - [overloaded-upload-outlasts-outage](overloaded-upload-outlasts-outage.md): An upload outlasted its `outage_timeout`
 - [oversized-result-gives-no-fraud-proof](oversized-result-gives-no-fraud-proof.md): The full check saved no fraud proof for an oversized wrong sum
 - [overtaken-witness](overtaken-witness.md): A witness of a fork was ignored once the copy was past its round
@@ -358,6 +393,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [power-loss-stalls-flower-run](power-loss-stalls-flower-run.md): A power loss stalled a Flower run until an operator confirmed
 - [power-loss-stalls-live-fleet](power-loss-stalls-live-fleet.md): A power loss left results waiting for an operator
 - [power-loss-stalls-waiting-devices](power-loss-stalls-waiting-devices.md): A power loss stalled a fleet that followed the Python manual
+- [preemption-aborts-honest-round](preemption-aborts-honest-round.md): The preemption of slow uploads aborted a round of honest devices
 - [prepared-again-is-reported-unsaved](prepared-again-is-reported-unsaved.md): `upload` called a summed update "not saved"
 - [privacy-report-omits-published-rounds](privacy-report-omits-published-rounds.md): The privacy report omitted a stopped trainer's last rounds
 - [privacy-report-overstates-separation](privacy-report-overstates-separation.md): The privacy report counted a recovery's gap as separation
@@ -368,7 +404,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [python-join-round-excludes-restored-device](python-join-round-excludes-restored-device.md): `join_round` of the Python manual never joined a round after a restore
 - [python-join-round-floods-proxy](python-join-round-floods-proxy.md): `join_round` of the Python manual retried a proxy's refusal without a delay
 - [python-stale-open-round](python-stale-open-round.md): An old announcement used up an update in Python
+- [python-submit-gives-up-after-reshape](python-submit-gives-up-after-reshape.md): Python's `submit` to a named round gave up at once in an outage after a reshape
 - [python-timeout-panics](python-timeout-panics.md): An expired `timeout` in Python could panic
+- [raised-budget-stops-evaluation-task](raised-budget-stops-evaluation-task.md): After the changelog's memory step, migrated evaluation tasks refused uploads
 - [raised-retention-answers-unavailable](raised-retention-answers-unavailable.md): The retention boundary moved back over deleted results
 - [ratchet-alert-is-blind-at-start](ratchet-alert-is-blind-at-start.md): A healthy first start exported the ratchet
 - [read-only-store-revives-expired-results](read-only-store-revives-expired-results.md): A read-only store brought every expired result back to the others
@@ -379,8 +417,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [rebuild-formats-removed-store](rebuild-formats-removed-store.md): `recover --backup` failed once a store had been removed
 - [rebuild-formats-store-removed-later](rebuild-formats-store-removed-later.md): `recover --backup` had no way past a store that the backup did not show as removed
 - [rebuild-stalls-on-released-host-backups](rebuild-stalls-on-released-host-backups.md): A rebuild stalled on host backups from before the migration
+- [receipt-key-retirement-impossible](receipt-key-retirement-impossible.md): No receipt key could be retired after about 800 tasks
 - [receipts-after-all-stores-lost](receipts-after-all-stores-lost.md): A round that could not be published went on signing receipts
-- [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (open)
+- [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (fixed later)
 - [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch
 - [recover-as-root-breaks-etcd](recover-as-root-breaks-etcd.md): After `recover` as root, etcd crashed at each start
 - [recover-as-root-breaks-sqlite](recover-as-root-breaks-sqlite.md): `recover` as root created a ledger that no aggregator could write
@@ -396,10 +435,12 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [recovery-discards-trained-rows](recovery-discards-trained-rows.md): A recovery that dropped a reshape made the trainer discard its trained rows
 - [recovery-disowns-surviving-results](recovery-disowns-surviving-results.md): A recovery disowned the results on a surviving store
 - [recovery-drops-store-and-retention-marks](recovery-drops-store-and-retention-marks.md): A recovery hid that a snapshot had lost a change of the stores, or a retention
+- [recovery-drops-supplied-schema](recovery-drops-supplied-schema.md): A recovery discarded a schema that a delegate's history had
 - [recovery-drops-task-changes](recovery-drops-task-changes.md): A recovery revived a retired task and lowered a raised floor
 - [recovery-hides-fork](recovery-hides-fork.md): A recovery hid a second outcome from the device that had seen the first
 - [recovery-hides-revocation-of-retired-key](recovery-hides-revocation-of-retired-key.md): A retired key and a recovery hid a lost revocation
-- [recovery-omits-unstartable-replicas](recovery-omits-unstartable-replicas.md): A recovery loses the last certificate if no stopped replica can start (open)
+- [recovery-omits-delegate-without-asking](recovery-omits-delegate-without-asking.md): A recovery undid a delegate's changes without asking for its history
+- [recovery-omits-unstartable-replicas](recovery-omits-unstartable-replicas.md): A recovery loses the last certificate if no stopped replica can start (fixed later)
 - [recovery-overtakes-trainer-schedule](recovery-overtakes-trainer-schedule.md): A recovery between two requests stopped the trainer
 - [recovery-refuses-added-store](recovery-refuses-added-store.md): After a recovery on an older ledger, the task refused its own added store
 - [recovery-strands-new-replica](recovery-strands-new-replica.md): `replace-replica` could not be repeated after a recovery
@@ -407,6 +448,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [refusal-stalls-earlier-replicas](refusal-stalls-earlier-replicas.md): One invalid upload stopped all receipts if the replicas were of 0.3
 - [remounted-disk-stays-denied](remounted-disk-stays-denied.md): A store stayed unusable after its disk returned
 - [remove-lost-store-after-recovery](remove-lost-store-after-recovery.md): `remove-store` of a silent store took hours after a recovery
+- [remove-store-drains-last-second-zone](remove-store-drains-last-second-zone.md): `remove-store` drained the last working store of a second zone
 - [remove-store-loses-slow-result](remove-store-loses-slow-result.md): `remove-store` lost a result whose write was slow
 - [remove-store-removes-another-store](remove-store-removes-another-store.md): An edit of `stores` renumbered the stores
 - [remove-store-trusts-outdated-disk](remove-store-trusts-outdated-disk.md): `remove-store` dropped the only store while it ran on an earlier copy of its disk
@@ -421,6 +463,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repair-hides-repeated-loss](repair-hides-repeated-loss.md): `repair` approved another loss of files that had been accepted as lost and then restored
 - [repair-ignores-lost-results](repair-ignores-lost-results.md): `repair` succeeded although retained results had no copy
 - [repair-misses-envelopes-of-slow-store](repair-misses-envelopes-of-slow-store.md): `repair` missed the forwarded envelopes that only a slow store had
+- [repair-misses-lost-commitments](repair-misses-lost-commitments.md): `repair` reported no loss for a round without its commitments
 - [repair-succeeds-with-empty-store](repair-succeeds-with-empty-store.md): `repair` succeeded while a store was almost empty
 - [repair-trusts-lost-ledger](repair-trusts-lost-ledger.md): `repair` on a lost ledger skipped certificates
 - [repeated-assignment-is-refused](repeated-assignment-is-refused.md): A repeated model assignment was refused although it had taken effect
@@ -428,11 +471,12 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repeated-migration-publishes-twice](repeated-migration-publishes-twice.md): A second migration permitted a second ratchet
 - [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
 - [repeated-replace-host-evicts-member](repeated-replace-host-evicts-member.md): A repeated `replace-host --address` evicted the new etcd member
-- [repeated-replace-host-evicts-stopped-member](repeated-replace-host-evicts-stopped-member.md): A repeated `replace-host` evicts the etcd member of a stopped host (open)
+- [repeated-replace-host-evicts-stopped-member](repeated-replace-host-evicts-stopped-member.md): A repeated `replace-host` left a stopped host without a working etcd member
 - [repeated-replica-url-counts-twice](repeated-replica-url-counts-twice.md): A replica that was listed twice counted twice
 - [repeated-restore-reuses-history](repeated-restore-reuses-history.md): A repeated `restore` let one history stand for two sets of devices
 - [repeated-roster-change-is-not-recorded](repeated-roster-change-is-not-recorded.md): A repeated roster change was missing from the authority's directory
 - [repeated-update-skips-restart](repeated-update-skips-restart.md): A repeated update of addresses restarted no aggregator
+- [repeated-value-leaks](repeated-value-leaks.md): Two exact sums reveal a value that devices repeat (open)
 - [replace-host-delivers-abandoned-address](replace-host-delivers-abandoned-address.md): `replace-host` without `--address` delivered an interrupted call's address
 - [replace-host-keeps-mistyped-address](replace-host-keeps-mistyped-address.md): A wrong `--address` of `replace-host` could not be corrected
 - [replace-host-mistakes-listener-for-replacement](replace-host-mistakes-listener-for-replacement.md): `replace-host` took any listener for its own new host
@@ -456,14 +500,15 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restore-accepts-backup-without-task](restore-accepts-backup-without-task.md): `restore` succeeded on a backup that lacked a created task's files
 - [restore-accepts-incomplete-backup](restore-accepts-incomplete-backup.md): `restore` reported rounds that the backup lacked
 - [restore-advises-second-recovery](restore-advises-second-recovery.md): `restore` after `recover` advised another `recover`
-- [restore-after-raise-calls-expired-rounds-lost](restore-after-raise-calls-expired-rounds-lost.md): After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (open)
+- [restore-after-raise-calls-expired-rounds-lost](restore-after-raise-calls-expired-rounds-lost.md): After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (fixed later)
 - [restore-breaks-reshaped-task](restore-breaks-reshaped-task.md): A restore broke a reshaped task, `task list` and `recover`
 - [restore-denies-published-round](restore-denies-published-round.md): After a restore, the service denied a round that it had published
+- [restore-fails-audits-of-last-rounds](restore-fails-audits-of-last-rounds.md): After a restore, the backup's last rounds failed every audit
 - [restore-fails-with-many-models](restore-fails-with-many-models.md): A ledger with 63 or more assigned models could not be restored
 - [restore-forgets-budget](restore-forgets-budget.md): A restored device spent its privacy budget again
 - [restore-ignores-store-changes-after-edit](restore-ignores-store-changes-after-edit.md): After an edit of `stores`, `restore` ignored the added and removed stores
 - [restore-lapses-largest-retention](restore-lapses-largest-retention.md): A restore of the ledger made the largest `retained_rounds` lapse
-- [restore-lets-original-displace-moved-store](restore-lets-original-displace-moved-store.md): After the loss of the ledger, the outdated original displaces a moved store (open)
+- [restore-lets-original-displace-moved-store](restore-lets-original-displace-moved-store.md): After the loss of the ledger, the outdated original displaces a moved store (fixed later)
 - [restore-loses-reinstatement](restore-loses-reinstatement.md): `restore` lost a `revoke --undo`
 - [restore-restarts-at-round-1](restore-restarts-at-round-1.md): A restore succeeded on a deployment that had restarted at round 1
 - [restore-revives-old-retention](restore-revives-old-retention.md): `restore` brought back a smaller `retained_rounds`
@@ -489,6 +534,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [retired-trainer-stays-at-dead-cache](retired-trainer-stays-at-dead-cache.md): On a retired task, a trainer never fell back from a dead cache
 - [retirement-crashes-aggregator](retirement-crashes-aggregator.md): An aggregator exited at a retirement, on an intact ledger
 - [retirement-strands-last-sums](retirement-strands-last-sums.md): A trainer could not apply a retired task's last sums
+- [retry-after-holds-phone-from-healthy-url](retry-after-holds-phone-from-healthy-url.md): One URL's `Retry-After` kept a phone from its healthy URLs
 - [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
 - [reverted-replica-keeps-old-watermark](reverted-replica-keeps-old-watermark.md): A reverted replica kept an old watermark after its peers confirmed it
 - [reverted-replicas-do-not-halt](reverted-replicas-do-not-halt.md): A test's revert of the replicas was undone by a call in flight
@@ -501,6 +547,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [revoked-update-is-summed](revoked-update-is-summed.md): An update that was refused as revoked was in the sum
 - [rewritten-key-hides-revert](rewritten-key-hides-revert.md): A rewritten platform key hid a reverted disk
 - [rolling-upgrade-stops-old-aggregators](rolling-upgrade-stops-old-aggregators.md): The first upgraded aggregator stopped all others
+- [roster-change-blocks-ledger-restore](roster-change-blocks-ledger-restore.md): An early change of replicas made a lost ledger unrestorable
 - [roster-change-drops-recovery-permit](roster-change-drops-recovery-permit.md): A roster change overwrote an absent replica's recovery permit
 - [rotation-hides-restore](rotation-hides-restore.md): A host that missed a key rotation dropped a receipted update
 - [rotation-keeps-stolen-tls-key](rotation-keeps-stolen-tls-key.md): A whole TLS rotation could keep the stolen key
@@ -508,6 +555,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [round-closes-inside-reserved-window](round-closes-inside-reserved-window.md): A round closed inside a granted upload window
 - [running-finalizer-skips-reboot-wait](running-finalizer-skips-reboot-wait.md): A running finalizer skipped the wait after a reboot
 - [same-tensors-twice](same-tensors-twice.md): Equal tensors joined a second round or task
+- [saturated-replicas-delay-receipts](saturated-replicas-delay-receipts.md): Long uploads that began before an overload wait over 3 s for their receipts (open)
 - [schema-raises-pinned-bound](schema-raises-pinned-bound.md): A larger `clip` or `max_weight` raised the first task's bound
 - [scrub-revives-expired-results](scrub-revives-expired-results.md): `repair --scrub` brought expired results back
 - [sealed-round-skips-reboot-wait](sealed-round-skips-reboot-wait.md): A sealed round skipped the wait after a reboot
@@ -515,6 +563,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-recovery-undoes-revocation](second-recovery-undoes-revocation.md): After two recoveries, an earlier `revoke --undo` cancelled a later revocation
 - [second-reshape-wedges-trainer](second-reshape-wedges-trainer.md): A second reshape stopped the trainer for good
 - [second-store-stops-intake](second-store-stops-intake.md): `add-store` stopped the intake of a deployment with one store
+- [second-sum-after-revert](second-sum-after-revert.md): A round gets a second sum after a revert with memory (open)
 - [second-tls-rotation-cuts-off-balancer](second-tls-rotation-cuts-off-balancer.md): A second TLS rotation cut off both load balancers
 - [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
 - [seed-1085](seed-1085.md): Seed 1085: hopeless repairs were repeated at their full size
@@ -522,6 +571,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [seed-700282](seed-700282.md): The simulation reported that a backup did not bring back an outcome
 - [seed-701905](seed-701905.md): A round got no result with one replica's disk full and another replica cloned
 - [seed-701959](seed-701959.md): Devices failed with `stale_round_keys` while the ledger refused writes
+- [selection-seed-bias](selection-seed-bias.md): An aggregator chooses among selection seeds (open)
 - [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
 - [server-wheel-builds-test-enclave](server-wheel-builds-test-enclave.md): The package onesum-server could not be installed
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
@@ -532,18 +582,23 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [silent-cache-costs-phone-its-round](silent-cache-costs-phone-its-round.md): A silent cache made a phone discard its trained update
 - [silent-cache-makes-phone-miss-round](silent-cache-makes-phone-miss-round.md): A silent cache cost a phone two minutes for each transfer, and so its round
 - [silent-store-stalls-restore](silent-store-stalls-restore.md): With one silent store, `restore` took 3 s for every four blobs
+- [simulate-waits-on-halted-task](simulate-waits-on-halted-task.md): `simulate` waited on a halted deployment until its timeouts
 - [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
 - [simulator-close-meets-killed-quorum](simulator-close-meets-killed-quorum.md): A simulation failed when its `close` met a killed quorum
 - [simulator-misses-server-time](simulator-misses-server-time.md): A simulation of a running deployment reported no server time
 - [slow-ledger-link](slow-ledger-link.md): One batch on a slow link to etcd stopped all receipts
+- [slow-link-fails-every-restore](slow-link-fails-every-restore.md): A restore made no progress over a slow link
 - [slow-mount-restarts-aggregators](slow-mount-restarts-aggregators.md): One slow store directory put every aggregator in a restart loop
+- [slow-old-downloads-block-audits](slow-old-downloads-block-audits.md): Slow downloads of old rounds' files blocked every audit
 - [slow-replicas-delay-receipts](slow-replicas-delay-receipts.md): With very slow replicas, admitted uploads waited over 3 s
 - [slow-store-delays-expiry](slow-store-delays-expiry.md): One slow store stopped the expiry of results on the others
+- [slow-store-hides-certificates](slow-store-hides-certificates.md): Three more searches took a slow store's blob for absent
 - [slow-store-hides-published-model](slow-store-hides-published-model.md): A slow store hid a published model and a round's refusals
 - [slow-store-hides-repairs](slow-store-hides-repairs.md): A slow store hid the stored repairs, so a joined replica stayed without its seeds
 - [slow-store-hides-results](slow-store-hides-results.md): `remove-store` and `repair` took a slow store's results for lost
 - [slow-store-hides-schema](slow-store-hides-schema.md): `remove-store` called a schema missing that a slow store had
 - [slow-store-keeps-obsolete-blobs](slow-store-keeps-obsolete-blobs.md): A slow or full store was never cleaned
+- [slow-uploads-shut-out-phones](slow-uploads-shut-out-phones.md): Uploads that never finish can hold every staging slot (open)
 - [small-clip-norm-saturates-floats](small-clip-norm-saturates-floats.md): A model's smaller clip norm saturates floats in a schema with many integers
 - [small-norm-bound-biases-clipping](small-norm-bound-biases-clipping.md): A small norm bound changed the direction of a clipped update
 - [snapshot-drill-uses-live-bucket](snapshot-drill-uses-live-bucket.md): A drill from an etcd snapshot used the live bucket
@@ -552,30 +607,36 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [snapshot-undoes-store-move](snapshot-undoes-store-move.md): A snapshot undid `add-store` and `remove-store`
 - [spent-privacy-ignores-exact-rounds](spent-privacy-ignores-exact-rounds.md): A device reported perfect privacy after a round without noise
 - [sqlite-snapshot-is-shadowed](sqlite-snapshot-is-shadowed.md): The documented SQLite restore adopted an empty ledger
+- [staged-owner-keys-fail-rebuild](staged-owner-keys-fail-rebuild.md): After an interrupted rotation of the owner keys, `recover --backup` signed with the old ones
 - [stale-aggregator-aborts-reshaped-round](stale-aggregator-aborts-reshaped-round.md): A reconnecting aggregator aborted a round of a reshaped task
 - [stale-aggregator-signs-void-batch](stale-aggregator-signs-void-batch.md): A reconnecting aggregator signed a receipt after `round_full`
 - [stale-disk-marker-aborts-round](stale-disk-marker-aborts-round.md): A node that missed a disk change counted checkpoints on the mount point
 - [stale-empty-ledger-status](stale-empty-ledger-status.md): `recover --backup` was refused for the ledger that it had just restored
 - [stale-reinstatement-undoes-revocation](stale-reinstatement-undoes-revocation.md): An earlier `revoke --undo` cancelled a later revocation
+- [stale-url-ends-trainer-in-outage](stale-url-ends-trainer-in-outage.md): One stale URL turned an outage into an error that ended the trainer
 - [stale-url-hides-new-epoch](stale-url-hides-new-epoch.md): In a recovered task, one bad URL ended a trainer at its start
 - [stalled-finalizer-keeps-duty](stalled-finalizer-keeps-duty.md): A stalled finalizer kept its duty
 - [stalled-model-upload-blocks-retry](stalled-model-upload-blocks-retry.md): One silent model upload blocked every publication at its node
 - [stopped-drill-erases-live-ratchet](stopped-drill-erases-live-ratchet.md): A backup with a stopped drill's config erased the live ratchet
 - [store-lost-during-removal-stalls-it](store-lost-during-removal-stalls-it.md): `remove-store` stalled if its store stopped answering during the copy
-- [store-moved-back-cannot-be-replaced](store-moved-back-cannot-be-replaced.md): A store that once had a second name is refused after the replacement of its disk (open)
+- [store-moved-back-cannot-be-replaced](store-moved-back-cannot-be-replaced.md): A store that once had a second name is refused after the replacement of its disk (fixed later)
 - [stored-values-join-second-round](stored-values-join-second-round.md): An encoded update's stored values joined a second round
 - [submit-ends-with-outcome-lost](submit-ends-with-outcome-lost.md): A simulated submission ended with `outcome_lost`
 - [superseded-aggregator-destroys-round](superseded-aggregator-destroys-round.md): An aggregator of a replaced ledger destroyed the open round
 - [superseded-replica-counts-for-receipt](superseded-replica-counts-for-receipt.md): A superseded process counted for a receipt
+- [surviving-replicas-block-rebuild](surviving-replicas-block-rebuild.md): Surviving replicas ended a rebuild in a cycle of remedies
 - [suspects-waits-for-paused-aggregator](suspects-waits-for-paused-aggregator.md): `suspects` took minutes beside a paused aggregator
 - [swift-does-not-compile](swift-does-not-compile.md): The Swift binding did not compile
 - [swift-sample-forgets-saved-round](swift-sample-forgets-saved-round.md): A Swift phone that was killed while it awaited its result never verified it
+- [sybil-reads-any-update](sybil-reads-any-update.md): An aggregator with 999 credentials reads any one update (open)
 - [systemd-aggregator-cannot-read-manifest](systemd-aggregator-cannot-read-manifest.md): With umask 027, no aggregator started under systemd
 - [take-over-blocks-add-store](take-over-blocks-add-store.md): After a take-over, every `add-store` failed
 - [take-over-ignores-listed-directory](take-over-ignores-listed-directory.md): A take-over still ignored a listed directory
 - [take-over-ignores-listed-store](take-over-ignores-listed-store.md): A take-over ignored the listed bucket, and a published round was lost
 - [task-end-fails-backup](task-end-fails-backup.md): A task that ended during `backup` was left out, with advice to recover
 - [temporary-files-keep-keys](temporary-files-keep-keys.md): Killed commands left private keys in temporary files
+- [tls-rotation-strands-unfinished-replica](tls-rotation-strands-unfinished-replica.md): A TLS rotation stranded the replica of an unfinished change
+- [trainer-misses-recent-reshape](trainer-misses-recent-reshape.md): A trainer that started right after a reshape refused its schema
 - [trainer-never-leaves-dead-cache](trainer-never-leaves-dead-cache.md): A trainer with a long `retry_timeout` never fell back from a dead cache
 - [trainer-restart-fails-in-outage](trainer-restart-fails-in-outage.md): A named task's trainer exited if it started during an outage
 - [trainer-waits-forever-for-reshape](trainer-waits-forever-for-reshape.md): A new trainer waited forever on an idle, reshaped task
@@ -620,6 +681,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [wait-ends-after-short-outage](wait-ends-after-short-outage.md): A wait failed in an outage of 30 s that followed the outcome
 - [wait-forgets-recovered-url](wait-forgets-recovered-url.md): A wait never returned to a URL that had recovered
 - [waiting-follower-hides-next-round](waiting-follower-hides-next-round.md): `next_round_number` raised while another thread waited in the follower
+- [withheld-roster-change-splits-devices](withheld-roster-change-splits-devices.md): A withheld roster change split the devices
 - [witness-body-memory](witness-body-memory.md): A body that arrived a byte at a time exhausted memory
 - [witness-connection-lockout](witness-connection-lockout.md): Slow bodies without a credential locked out every device
 - [wrong-digest-gets-model](wrong-digest-gets-model.md): A closed round served its model under a wrong digest

@@ -7,7 +7,7 @@ import numpy as np
 import onesum
 import pytest
 
-from deployment import BINARY, DIMENSION, STORE_NAMES, empty_directory, wait_until
+from deployment import BINARY, DIMENSION, STORE_NAMES, PromiseViolation, empty_directory, wait_until
 from task_history import HistoryDeployment
 
 SCHEMA = onesum.Schema(
@@ -342,6 +342,21 @@ def test_a_backup_that_cannot_copy_still_prunes_every_task(start_deployment):
     assert list(deployment.backup.glob("**/results/1/*")) == []
     (deployment.backup / "blobs/outcomes/0/2").unlink()
     deployment.run_admin("restore", deployment.backup)
+
+
+@pytest.mark.known_issue(
+    "`backup` succeeds although every store has lost a page of a round's commitments. `audit_round` then fails for that round, also after a restore, until its commitments expire.",
+    "Run `onesum repair`, which reports the loss. Use `fetch_result`, or `--without-commitments` on the command line.",
+)
+def test_backup_reports_a_lost_page_of_commitments(create_deployment, has_trigger):
+    deployment = create_deployment().start_service()
+    deployment.publish_round()
+    deployment.stop_nodes("aggregator")
+    for disk in deployment.list_disks() * has_trigger:
+        shutil.rmtree(disk / "commitments/1/1", ignore_errors=True)
+    deployment.run_admin("backup", deployment.backup)
+    if not any(deployment.backup.rglob("commitments/1/1/*")):
+        raise PromiseViolation("the backup succeeded without page 1")
 
 
 def test_repair_reports_a_lost_page_of_commitments(create_deployment):
