@@ -225,7 +225,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [growth-outage-uses-up-round](growth-outage-uses-up-round.md): After a growth to six, an outage of two replicas aborted rounds
 - [growth-oversizes-batches](growth-oversizes-batches.md): After `add-replicas`, full batches exceeded the replicas' request limit
 - [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
-- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stayed at zero after an outage
+- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stayed at zero after an outage (reduced, and still open)
 - [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
 - [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
 - [high-latency-shrinks-batches](high-latency-shrinks-batches.md): High latency to etcd limited a node to about 8 receipts a second

@@ -1,4 +1,4 @@
-# Behind HAProxy, intake stayed at zero after an outage
+# Behind HAProxy, intake stayed at zero after an outage (reduced, and still open)
 
 **Found by.** A model-run test of [the fixes to overload](../overload-collapse.md), on real processes.
 
@@ -32,7 +32,7 @@ HAProxy had one thread, on a host with a load average of 380 to 620. The load wa
 At 100 phones a second, the last config gave 24, 133, 137, 170, 251 and 250. The shipped nginx, unchanged, gave 16, 200, 186, 217, 243 and 268, and a `keepalive` of 1,024 changed little.
 At a load average of 680, nginx already carried only 103 of 170 phones a second before the pause, and 53 to 180 from 10 s after it. These runs did not check their sums.
 
-**The first script has not confirmed the fix.** It gives HAProxy three threads and 160 phones a second, which need 0.8 cores. At a load average of about 300, other jobs left HAProxy 0.5 to 1.0 cores in all.
+**The first script confirms the fix only in part.** It gives HAProxy three threads and 160 phones a second, which need 0.8 cores. At a load average of about 300, other jobs left HAProxy 0.5 to 1.0 cores in all.
 
 | Run with the new config | Receipts a second: before, and in each 10 s after | Servers marked down |
 |---|---|--:|
@@ -40,7 +40,17 @@ At a load average of 680, nginx already carried only 103 of 170 phones a second 
 | Pause, twice | 7; 0, 6, 75. And 6; 2, 2, 33 | 13; 18 |
 | No pause | 45; 145, 104, 100 | 15 |
 
-So the bounds do not keep the checks passing when each thread gets only a fifth to a third of a core. They are counts, and such a thread probably needs over 3 s for them. The script still has to run on idle cores.
+So the bounds do not keep the checks passing when each thread gets only a fifth to a third of a core. They are counts, and such a thread probably needs over 3 s for them.
+
+On four cores of its own, the script gave these rates. Each figure is one run.
+
+| Config and fault | Receipts a second: before; 20 to 30 s after |
+|---|---|
+| Earlier, pause | 189; 0 |
+| New, pause | 194; 110. And 179; 85 |
+| New, shortage of the aggregators' CPU | 193; 182 |
+
+So intake no longer stays at zero, but only about half of it has returned 30 s after a pause. The script ends there, and the cause was not examined.
 
 **Cost.** A burst of over 128 connections at one thread is partly closed, and those devices retry after 0.1 s. A thread whose fastest device needs 250 ms for a handshake takes 500 connections a second.
 An aggregator that drops packets counts towards the 64 until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too. Neither cost was measured.
