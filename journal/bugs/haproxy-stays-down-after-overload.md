@@ -50,7 +50,7 @@ On four cores of its own, the script gave these rates. Each figure is one run.
 | New, pause | 194; 110. And 179; 85 |
 | New, shortage of the aggregators' CPU | 193; 182 |
 
-So intake no longer stays at zero, but only about half of it has returned 30 s after a pause. The script ends there, and the cause was not examined.
+So intake no longer stays at zero, but it does not return in full. In each 10 s after the pause it was 130, 108 and 110, and in the other run 160, 108 and 85. The script ends there, so it may fall further. The cause was not examined.
 
 **Cost.** A burst of over 128 connections at one thread is partly closed, and those devices retry after 0.1 s. A thread whose fastest device needs 250 ms for a handshake takes 500 connections a second.
 An aggregator that drops packets counts towards the 64 until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too. Neither cost was measured.
