@@ -53,9 +53,26 @@ A model that wrote none of these changes read them, each beside the product code
 | Most tests (9b0d6e1e) | Pass `--no-models` | The same workload as before. So the fault tests do not run the new default |
 | Three tests' memory budgets | Raised | Sound: tasks now reserve memory for larger models |
 
+## A reading of the changes up to ce71973d
+
+Another model, which wrote none of them, read the first reader's own four edits, and every changed test from 978e0e1a to ce71973d. **None hides a fault of the product.** It read the changes beside the product code, and ran no mutation.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_rotations.py` (89f36b5a) | Runs four and six replicas | Stricter: the steps, the arrival rate and the assertions are the same for both |
+| `lost_receipts` (89f36b5a) | Two cases without reverted stores; the wait for readiness also ends on "lost a checkpoint" | Stricter: the three earlier cases still need a ready node, and all five have the same assertions |
+| `retry_after_is_honoured` (89f36b5a) | Counts nine requests and eight attempts | Stricter: exactly one request may repeat its predecessor's route, and the body does. The bound of 5 s is the same |
+| `the_checkpoint_of_a_lost_node_survives_the_loss_of_each_store_in_turn` (3eeb19ea) | Waits for the page before the crash, and for the new leader's listing after it | As strict for the checkpoint: each store is still lost, and the exact sum is required. It no longer has a crash before the page is stored. `the_finalizer_stores_the_pages_that_the_leader_could_not` covers a missing page, without lost stores |
+| `test_a_failed_replacement_leaves_the_task_on_its_only_store` (be52bac0) | Stops the old store before the replacement that cannot write its label | As strict: while that store answers with its blobs, the command now refuses before it writes a label, and a new assertion requires that. The unchanged map and the round's exact sum are still required |
+| The simulation's reshape, for seed 1758 (87ec5571) | Accepts "the task already has this spec" | As strict: only if the checker's own record of the task has the requested dimension, so an outdated catalogue is still a violation. The random draws are the same |
+| `eviction.rs` (324ec38e) | Two tests of preemption are deleted, and the known issue is wider | Weaker, as the product is: the file is again what it was before 1f16eb71. The README lists the issue |
+| `rounding_error.rs` (9d9af907) | A helper takes a change for each round | As strict: the earlier tests pass a constant one |
+
+The other changes in that range only add tests. Two of those are expected failures, each with a row in the README.
+
 ## Not checked
 
-- The reader saw the parts of each change that remove a line. It saw a change that only adds lines, such as a wait, only from 476ec9ef on, or where a row names it.
+- The first reader saw the parts of each change that remove a line. It saw a change that only adds lines, such as a wait, only from 476ec9ef on, or where a row names it.
 - The seeds and the mutations were not run. A change of the product's timing changes what a seed does.
 - The restored cases were not run against a product with the defect that they guard against.
 - Kotlin's and Swift's tests, and the simulation's timeouts for a repeated total loss and for early closes.
