@@ -119,13 +119,19 @@ fn write_identity(
     identity
 }
 
+/// Writes a new authority's certificate to `directory`, and a server identity that it has issued.
+fn create_server_identity(directory: &Path) -> (Authority, ClientTls) {
+    let authority = Authority::generate().unwrap();
+    fs::write(directory.join("authority.pem"), authority.certificate_pem()).unwrap();
+    let identity = write_identity(directory, "server", &authority, CertificateUsage::Server);
+    (authority, identity)
+}
+
 #[tokio::test]
 async fn mutual_tls_accepts_only_client_certificates_of_its_authority() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    let authority = Authority::generate().unwrap();
-    fs::write(directory.join("authority.pem"), authority.certificate_pem()).unwrap();
-    let server_identity = write_identity(directory, "server", &authority, CertificateUsage::Server);
+    let (authority, server_identity) = create_server_identity(directory);
     let tls = ServerTls {
         certificate: server_identity.certificate.clone(),
         private_key: server_identity.private_key.clone(),
@@ -202,18 +208,8 @@ async fn at_the_limit_a_finished_handshake_is_used_before_another_starts() {
     // A paused clock does not advance by itself while a blocking task runs.
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || receiver.recv());
-    let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
-    fs::write(
-        directory.path().join("authority.pem"),
-        authority.certificate_pem(),
-    )
-    .unwrap();
-    let identity = write_identity(
-        directory.path(),
-        "server",
-        &authority,
-        CertificateUsage::Server,
-    );
+    let directory = tempfile::tempdir().unwrap();
+    let (_, identity) = create_server_identity(directory.path());
     let connector = tokio_rustls::TlsConnector::from(Arc::new(identity.load().unwrap()));
     let tls = ServerTls {
         certificate: identity.certificate,
@@ -351,18 +347,8 @@ async fn a_revoked_certificate_is_refused_with_either_of_its_signatures() {
     use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
     use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 
-    let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
-    fs::write(
-        directory.path().join("authority.pem"),
-        authority.certificate_pem(),
-    )
-    .unwrap();
-    let identity = write_identity(
-        directory.path(),
-        "server",
-        &authority,
-        CertificateUsage::Server,
-    );
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, identity) = create_server_identity(directory.path());
     let tls = ServerTls {
         certificate: identity.certificate,
         private_key: identity.private_key,

@@ -180,6 +180,19 @@ fn assert_busy_with_short_queue(node: &Node, totals: &Totals) {
     assert!(totals.p99_seconds < 2.0, "{totals:?}");
 }
 
+/// Offers five times the long uploads that the replicas can validate.
+async fn assert_steady_under_overload(node: &mut Node) {
+    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
+    (node.batch_size, node.commit_seconds) = (Some(16), 0.3);
+    // The uploads that begin before the first queue show the node its capacity.
+    node.run(60).await;
+    let totals = node.run(100).await;
+    assert!(
+        totals.verdict_rate > 0.9 * node.validation_rate && totals.p99_seconds <= 3.0,
+        "{totals:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_with_spare_capacity_refuses_nothing() {
     let mut node = Node::new(0.95);
@@ -595,15 +608,7 @@ async fn the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas(
 #[tokio::test(start_paused = true)]
 async fn long_uploads_reach_saturated_replicas_at_a_steady_rate() {
     let mut node = Node::with_large_uploads();
-    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
-    (node.batch_size, node.commit_seconds) = (Some(16), 0.3);
-    // The uploads that begin before the first queue show the node its capacity.
-    node.run(60).await;
-    let totals = node.run(100).await;
-    assert!(
-        totals.verdict_rate > 0.9 * node.validation_rate && totals.p99_seconds <= 3.0,
-        "{totals:?}"
-    );
+    assert_steady_under_overload(&mut node).await;
 
     node.offered_rate = 45.0;
     node.run(30).await;
@@ -728,14 +733,7 @@ async fn a_task_that_overloads_the_node_keeps_out_no_slow_uploads_of_a_light_one
 #[tokio::test(start_paused = true)]
 async fn two_overloaded_tasks_with_long_uploads_keep_the_queue_short() {
     let mut node = Node::with_large_uploads().with_tasks(2);
-    (node.offered_rate, node.validation_rate) = (250.0, 50.0);
-    (node.batch_size, node.commit_seconds) = (Some(16), 0.3);
-    node.run(60).await;
-    let totals = node.run(100).await;
-    assert!(
-        totals.verdict_rate > 0.9 * node.validation_rate && totals.p99_seconds <= 3.0,
-        "{totals:?}"
-    );
+    assert_steady_under_overload(&mut node).await;
 }
 
 #[tokio::test(start_paused = true)]
