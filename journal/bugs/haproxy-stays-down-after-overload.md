@@ -1,4 +1,4 @@
-# Behind HAProxy, intake stayed at zero after an outage (reduced, and still open)
+# Behind HAProxy, intake stayed at zero after an outage
 
 **Found by.** A model-run test of [the fixes to overload](../overload-collapse.md), on real processes.
 
@@ -14,10 +14,10 @@ The counters showed three sources.
 | With a fifth of its descriptors open, HAProxy keeps no idle connection to a server | No reuse in 600 sequential requests |
 | The devices then timed out and connected again | 250 connections a second, of which at most 32 finished their handshakes |
 
-**Fix.** The config bounds the queue, and not a rate.
+**First fix.** The config bounded the queue, and not a rate.
 
-- A thread closes a new connection that is 128 ahead of the newest finished handshake.
-- It answers 503 while 64 of the requests that it forwarded in this second wait for a connection.
+- A thread closed a new connection that was 128 ahead of the newest finished handshake.
+- It answered 503 while 64 of the requests that it forwarded in that second waited for a connection.
 - Idle connections to the aggregators are kept at any number of descriptors.
 
 HAProxy had one thread, on a host with a load average of 380 to 620. The load was 80 phones a second, and each row is one run.
@@ -32,28 +32,38 @@ HAProxy had one thread, on a host with a load average of 380 to 620. The load wa
 At 100 phones a second, the last config gave 24, 133, 137, 170, 251 and 250. The shipped nginx, unchanged, gave 16, 200, 186, 217, 243 and 268, and a `keepalive` of 1,024 changed little.
 At a load average of 680, nginx already carried only 103 of 170 phones a second before the pause, and 53 to 180 from 10 s after it. These runs did not check their sums.
 
-**The first script confirms the fix only in part.** It gives HAProxy three threads and 160 phones a second, which need 0.8 cores. At a load average of about 300, other jobs left HAProxy 0.5 to 1.0 cores in all.
+**That fix was incomplete.** The first script gives HAProxy three threads and 160 phones a second. On four cores, intake was 194 and 179 a second before the pause, and 110 and 85 from 20 to 30 s after it.
+The CPU time of each process, HAProxy's counters and a profile showed two causes.
 
-| Run with the new config | Receipts a second: before, and in each 10 s after | Servers marked down |
-|---|---|--:|
-| Pause | 218; 116, 107, 39 | 16 |
-| Pause, twice | 7; 0, 6, 75. And 6; 2, 2, 33 | 13; 18 |
-| No pause | 45; 145, 104, 100 | 15 |
+- **The script's generator.** It takes 1.4 of the three cores that it shares with HAProxy and the replicas, so those are 92 to 97% busy before the pause. Afterwards its retries take up to 1.8.
+  With the generator on other cores, one thread on one core returned to the whole load within 15 s.
+- **The bounds were counts.** With a third of a core, a thread needs 1.5 s for 128 handshakes, and a handshake needs several passes over the queue. So checks and connections to the aggregators timed out after 3 s.
+  Three such threads also started 362 handshakes a second with the aggregators. This collapse needs no starved generator, and did not end.
 
-So the bounds do not keep the checks passing when each thread gets only a fifth to a third of a core. They are counts, and such a thread probably needs over 3 s for them.
+A handshake cost 4 ms here, of which 84% was in libcrypto. This host's OpenSSL prefers P-384. The config leaves the choice of groups to the host, since a cheaper one only raises the rate at which the same happens.
 
-On four cores of its own, the script gave these rates. Each figure is one run.
+**Second fix.** Both bounds are now half of the handshakes that the thread has finished in the last second, and at least 32. So a queue takes about half a second, at any speed above 64 handshakes a second.
 
-| Config and fault | Receipts a second: before; 20 to 30 s after |
-|---|---|
-| Earlier, pause | 189; 0 |
-| New, pause | 194; 110. And 179; 85 |
-| New, shortage of the aggregators' CPU | 193; 182 |
+In these runs the balancer had one core, and the generator three others. The host's load average was 170 to 1,000, which changed a core's speed by a third. Each row is one run, and none checked its sums.
 
-So intake no longer stays at zero, but it does not return in full. In each 10 s after the pause it was 130, 108 and 110, and in the other run 160, 108 and 85. The script ends there, so it may fall further. The cause was not examined.
+| Balancer | Share of its core before | Receipts a second: before; in each 10 s after a pause of 30 s | Fewest of nine servers up, from 10 s |
+|---|--:|---|--:|
+| Three threads, bounds of 128 and 64 | 77% | 149; 64, 37, 0, 0, 0, 0 | 0 |
+| **Three threads, new bounds** | 77% | 146; 235, 320, 255, 206, 154, 153 | 9 |
+| One thread, bounds of 128 and 64 | 91% | 192; 53, 342, 389, 200, 228, 219 | 9 |
+| **One thread, new bounds** | 84% | 174; 179, 231, 215, 224, 209, 188, 192 | 9 |
+| The same, already saturated | 100% | 199; 131, 211, 173, 176, 167, 204, 176, 191, 157 | 9 |
+| nginx, unchanged, one worker | 69% | 184; 73, 157, 235, 200, 189, 253 | |
+| nginx, unchanged, three workers | 70% | 145; 24, 171, 195, 191, 191, 179 | |
 
-**Cost.** A burst of over 128 connections at one thread is partly closed, and those devices retry after 0.1 s. A thread whose fastest device needs 250 ms for a handshake takes 500 connections a second.
-An aggregator that drops packets counts towards the 64 until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too. Neither cost was measured.
+On the first script's four cores, which were saturated before the pause, the new bounds gave 158; 122, 124, 92, 146, 137, 175, with all servers up. The earlier ones gave 186; 109, 77, 48, 130, 81, 54, with as few as two.
+
+**Cost.** None of these was measured.
+
+- An idle thread closes the part of a burst that exceeds 32 connections, instead of 128. Those devices retry after 0.1 s.
+- A rate grows only while the fastest devices need under 0.5 s for a handshake. If all need 0.6 s, a thread takes 53 connections a second, instead of 213. With faster devices, it no longer has a highest rate.
+- An aggregator that drops packets counts towards the second bound until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too.
+- A saturated balancer closes about eight connections for each that it takes. That was about 2% of its time here, and is more where handshakes are cheaper.
 
 **Rejected.**
 
@@ -62,6 +72,7 @@ An aggregator that drops packets counts towards the 64 until its check fails. So
 | `maxsslrate`, `tune.maxaccept 1`, `abortonclose`, no checks, `Retry-After` while all servers are down | Each still gave 0 receipts. None bounds the handshakes with the aggregators. |
 | `maxconn 600` for each server, with `maxsslrate` and `abortonclose` | 48 receipts a second. It also limits slow uploads and long polls. |
 | A limit on the unfinished handshakes | Not built. A device that vanishes would count for 60 s, so a few would keep all others out. |
+| Counting the requests that wait for a connection over 10 s, instead of 1 s | With the earlier bounds, 3 to 122 receipts a second, and the checks still failed. With the new bound for devices, the checks passed, but requests were refused although few connections were being opened. Probably a request that its device abandons stays in the count. |
 | Session tickets at the aggregators | Not built. Cheaper handshakes only raise the rate at which the queue grows without end. |
 
-**Test.** `tests/system/test_balancer_overload.py` counts the handshakes of each source. All three tests fail with the earlier config.
+**Test.** `tests/system/test_balancer_overload.py` counts the handshakes of each source. All three tests fail without the first fix, and the two of bursts without the second.

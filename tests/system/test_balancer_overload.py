@@ -15,10 +15,12 @@ import pytest
 from deployment import DIMENSION, TIMEOUT_SECONDS, Deployment, wait_until
 from proxies import start_haproxy
 
-# The limits of deploy/haproxy.cfg, for one thread.
-MAX_DEVICE_HANDSHAKE_COUNT = 128
+# The limits of deploy/haproxy.cfg, for one thread that has finished few handshakes, as one that is short of CPU.
+MAX_DEVICE_HANDSHAKE_COUNT = 32
 MIN_CONNECTIONS_PER_SECOND = 20
-MAX_CONNECTING_COUNT = 64
+MAX_CONNECTING_COUNT = 32
+# HAProxy's rates cover the current second and the previous one.
+RATE_MEMORY_SECONDS = 2.5
 MAX_CONNECTION_COUNT = 400
 # These take over a quarter of HAProxy's descriptors.
 DEVICE_COUNT = 300
@@ -110,19 +112,20 @@ def test_a_burst_of_requests_starts_a_bounded_number_of_handshakes(balancer: Bal
     aggregators = [
         balancer.deployment.processes[name] for name in balancer.deployment.list_names("aggregator")
     ]
+    time.sleep(RATE_MEMORY_SECONDS)
+    first_second = int(time.time())
     try:
         with balancer.pause_process():
             for connection in connections:
                 connection.request("GET", "/v2/tasks/unknown/rounds/current")
             for aggregator in aggregators:
                 aggregator.send_signal(signal.SIGSTOP)
-            started_at = time.monotonic()
         wait_until(
             lambda: balancer.fetch_counter("FRONTEND", "req_tot") >= DEVICE_COUNT,
             "HAProxy has read every request",
         )
         forwarded_count = balancer.fetch_counter("BACKEND", "stot")
-        second_count = time.monotonic() - started_at + 2
+        second_count = int(time.time()) - first_second + 1
     finally:
         for aggregator in aggregators:
             aggregator.send_signal(signal.SIGCONT)
