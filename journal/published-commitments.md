@@ -43,7 +43,7 @@ One round of 1,100 members with 2,000,000 values ran on 8 cores of a loaded Xeon
 | The finalizer's last page, beside 231 ms of addition, release, unmasking and storage | 15 ms | At most 256 members, as here |
 | CPU time of `onesum verify`, in three runs | 0.41 to 0.44 s, against 0.19 to 0.21 s without | 8 s more |
 
-A round now waits while both holders of a batch file of its last page are unreachable, although the replicas could release it from memory.
+A round now waits while both holders of a batch file of its last page are unreachable, although the replicas could release it from memory. `onesum abort` then [publishes it without the page](bugs/abort-discards-sum-for-unreadable-batch-file.md).
 The leader reads each batch file a second time. An aggregator serves a page from the memory that it reserves for old rounds' files. An auditor holds the whole list in memory.
 
 A deployment of 0.5.0 with one published round and 600 members in the next was migrated. Both rounds passed their audits without commitments, and the third with them. The client of 0.5.0 audited all three.

@@ -66,7 +66,7 @@ impl PageStore {
             let [start, end] = [member_indexes.start, member_indexes.end]
                 .map(|index| (index.clamp(start, end) - start) as usize * record_size);
             let file = self.batches.find_batch_file(log.round(), &commit).await;
-            // The operator can then abort the round, as for any unreadable batch file.
+            // The operator's abort then ends the wait, as for any unreadable batch file.
             let file = file.map_err(|error| AggregatorError::CheckpointUnreadable {
                 round: log.round(),
                 reason: error.to_string(),

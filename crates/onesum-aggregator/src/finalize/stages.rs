@@ -134,19 +134,29 @@ impl OutcomeBuilder {
             }
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
-                let is_lost = (self.checkpoint_loss)
-                    .is_confirmed(&*self.ledger, &self.adder.store, log)
-                    .await?;
-                let mut arguments = round.number().to_string();
-                if let Some(definition) = round.task().definition() {
-                    arguments += &format!(" --task {}", definition.spec.name);
-                }
-                let cause = error.into();
-                (is_lost.then_some(STORAGE_LOST))
-                    .ok_or(AggregatorError::AwaitingAbort { cause, arguments })
+                self.require_confirmed_loss(round, log, error).await?;
+                Ok(STORAGE_LOST)
             }
             result => result,
         }
+    }
+
+    /// Fails with the command that ends the wait for `cause`, unless the operator's request applies.
+    async fn require_confirmed_loss(
+        &self,
+        round: &Round,
+        log: &RoundLog,
+        cause: AggregatorError,
+    ) -> Result<()> {
+        let is_lost = (self.checkpoint_loss)
+            .is_confirmed(&*self.ledger, &self.adder.store, log)
+            .await?;
+        let mut arguments = round.number().to_string();
+        if let Some(definition) = round.task().definition() {
+            arguments += &format!(" --task {}", definition.spec.name);
+        }
+        let cause = cause.into();
+        (is_lost.then_some(())).ok_or(AggregatorError::AwaitingAbort { cause, arguments })
     }
 
     /// Stores the final watermark of `log` at a quorum, after which no other member can get a
@@ -176,7 +186,14 @@ impl OutcomeBuilder {
                 Either::Right((result, verdict)) => (verdict.await?, ready(result).boxed()),
             };
         if verdict.abort_reason().is_none() {
-            pages.await?;
+            match pages.await {
+                // The sum is stored, so the operator's request gives up only the pages.
+                Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
+                    self.require_confirmed_loss(round, log, error).await?;
+                    tracing::warn!(round = %log.round(), "a batch file is unreadable, so audits cannot add the commitments of this round");
+                }
+                result => result?,
+            }
         }
         Ok(verdict)
     }

@@ -1,8 +1,8 @@
 //! The pages of the members' commitments, from the batch files to their expiry.
 
-use onesum_protocol::api::{ErrorCode, build_commitments_path};
+use onesum_protocol::api::{ErrorCode, build_commitments_path, build_outcome_path};
 use onesum_protocol::{COMMITMENTS_HEADER, Document, RoundNumber, compute_commitment_expiry};
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code};
@@ -83,6 +83,37 @@ async fn the_finalizer_stores_the_pages_that_the_leader_could_not() {
     let node = cluster.start_node().await;
     cluster.assert_published(&node, &phones).await;
     assert_commitments(&cluster, &node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operator_s_abort_publishes_a_round_whose_batch_files_alone_are_unreadable() {
+    let cluster = Cluster::new(2);
+    let faults = FaultInjector::new();
+    let dependencies = cluster.open_dependencies(&faults);
+    let quorum = dependencies.quorum.clone();
+    let node = cluster.start_node_on(dependencies).await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    wait_until_async("every replica has added every member", async || {
+        (0..4)
+            .all(|index| (quorum.get_progress(index, ROUND)).is_some_and(|set| set.count == 1_000))
+    })
+    .await;
+    let _outage = faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::GetBlob, "batches/")
+    });
+    let attempts = faults.inject_always(Fault::FailAfter, |call| {
+        call.matches(CallKind::Get, "/abort")
+    });
+    cluster.close_round().await;
+    wait_for_value(async || (attempts.get_trigger_count() >= 2).then_some(())).await;
+    attempts.release().await;
+    assert_eq!(
+        get_code(node.get(&build_outcome_path(ROUND)).await),
+        Some(ErrorCode::OutcomePending)
+    );
+    cluster.abort_round(1).await.unwrap();
+    cluster.assert_published(&node, &phones).await;
+    assert_eq!(cluster.count_blobs("commitments/1/1").await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
