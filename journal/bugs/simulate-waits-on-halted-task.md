@@ -6,8 +6,8 @@
 
 **Cause.** The poll for the next round ignores every error, so that one failed aggregator delays no phone.
 
-**Fix.** The run reads one aggregator's status every 2 s, and ends with the reason once three in a row report that the first task is halted. A run with `deployment.aggregator_config` continues, because its hostile observer also checks the replicas of a halted task.
+**Fix.** The run reads one aggregator's status every 2 s, and ends with the reason once three in a row report that the first task, or one that the run creates, is halted. A run with `deployment.aggregator_config` continues, because its hostile observer also checks the replicas of a halted task.
 
-**Limits.** It notices no halt of a created task alone, and none behind a balancer that hides the status.
+**Limits.** It notices no halt behind a balancer that hides the status.
 
-**Test.** `test_simulate_ends_with_the_reason_of_a_halt` in `tests/system/test_halts.py`.
+**Test.** `test_simulate_ends_with_the_reason_of_a_halt` and `test_simulate_ends_at_the_halt_of_a_task_that_it_created` in `tests/system/test_halts.py`.

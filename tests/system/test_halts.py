@@ -1,5 +1,6 @@
 """`onesum recover` and `onesum simulate` on a halted deployment."""
 
+import json
 from urllib.parse import urlsplit
 
 from deployment import BINARY, FIRST_RECOVERED_ROUND, wait_until
@@ -44,3 +45,29 @@ def test_simulate_ends_with_the_reason_of_a_halt(create_deployment):
         wait_until(lambda: process.poll() is not None, lambda: deployment.read_log(name))
         assert process.returncode == 1
         assert "the task is halted" in deployment.read_log(name)
+
+
+def test_simulate_ends_at_the_halt_of_a_task_that_it_created(create_deployment):
+    """The only URL reports the halt in its status. The run waits for a round that never opens."""
+    deployment = create_deployment().start_service()
+    scenario = deployment.root / "scenario.toml"
+    scenario.write_text(
+        "phone_count = 2\n[tasks]\ncount = 2\n[generator]\ntimeout_seconds = 3600\n"
+    )
+
+    def report_halt(path):
+        if path != "/v1/status":
+            return None
+        status = json.loads(deployment.fetch_path(path)[1])
+        for task in status["tasks"][1:]:
+            task |= {"is_halted": True, "unready_reason": "the task is halted: see the log"}
+        return 200, "application/json", json.dumps(status).encode()
+
+    with HttpProxy(deployment, report_halt) as proxy:
+        command = [BINARY, "simulate", scenario, "--deployment", deployment.directory]
+        process = deployment.start_process("simulate", [*command, "--url", proxy.url])
+        wait_until(lambda: process.poll() is not None, lambda: deployment.read_log("simulate"))
+    assert process.returncode == 1
+    assert "task task-1, the service reports that the task is halted" in deployment.read_log(
+        "simulate"
+    )

@@ -61,6 +61,8 @@ pub enum SimulationError {
     Close { round: RoundNumber, reason: String },
     #[error("the service reports that {0}")]
     Halted(String),
+    #[error("for task {name}, the service reports that {reason}")]
+    CreatedTaskHalted { name: String, reason: String },
     #[error("the run was interrupted")]
     Interrupted,
     #[error("cannot allocate an upload buffer: {0}")]

@@ -135,7 +135,11 @@ pub async fn run_scenario(
     );
 
     // The hostile observer also checks the replicas of a halted task.
-    let halts = HaltWatcher::new(&target, scenario.deployment.aggregator_config.is_none())?;
+    let halts = HaltWatcher::new(
+        &scenario,
+        &target,
+        scenario.deployment.aggregator_config.is_none(),
+    )?;
     let starting = async {
         let resources = Resources::start(&scenario)?;
         let mut task = describe_first_task(&target, &options).await?;
