@@ -135,6 +135,12 @@ pub(crate) struct Cursor {
     /// The requests for evidence about earlier attempts.
     #[serde(default, alias = "refused_outcome_request_count")]
     pub(crate) evidence_request_count: usize,
+    /// The indexes of the enrolment URLs that have given a final refusal or an invalid reply.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    excluded_enrolment_indexes: Vec<usize>,
+    /// The latest such reply with status 403.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    enrolment_refusal: Option<String>,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -192,6 +198,8 @@ impl Cursor {
             has_tried_confirmation: false,
             refused_round: None,
             evidence_request_count: 0,
+            excluded_enrolment_indexes: Vec::new(),
+            enrolment_refusal: None,
             delay: Duration::ZERO,
             limits,
         };
@@ -242,9 +250,40 @@ impl Cursor {
         }
     }
 
-    /// Selects among servers other than the aggregators, so that each failure moves on to the next.
-    pub(crate) fn select_other_url<'a, T>(&self, urls: &'a [T]) -> Option<&'a T> {
-        urls.get((self.url_index as usize + self.failure_count as usize).checked_rem(urls.len())?)
+    /// Selects among `url_count` enrolment URLs, so that each failure moves on to another that is not excluded.
+    pub(crate) fn select_enrolment_index(&self, url_count: usize) -> Option<usize> {
+        let indexes = Vec::from_iter(
+            (0..url_count).filter(|index| !self.excluded_enrolment_indexes.contains(index)),
+        );
+        let position = self.url_index as usize + self.failure_count as usize;
+        Some(indexes[position.checked_rem(indexes.len())?])
+    }
+
+    /// Like [`Self::record_error`], for one of `url_count` enrolment URLs. A URL may be outdated or of another
+    /// deployment, so a final error ends the transfer only once every URL has given one.
+    pub(crate) fn record_enrolment_error(
+        &mut self,
+        error: RequestError,
+        retry_after: Option<Duration>,
+        url_count: usize,
+    ) -> Result<()> {
+        if error.is_retryable() {
+            return self.record_failure(error, retry_after);
+        }
+        if let RequestError::Problem(problem) = &error
+            && problem.status == 403
+        {
+            self.enrolment_refusal = Some(problem.to_string());
+        }
+        let failed_index = self.select_enrolment_index(url_count);
+        self.excluded_enrolment_indexes.extend(failed_index);
+        match self.select_enrolment_index(url_count) {
+            Some(_) => Ok(()),
+            None => Err((self.enrolment_refusal.take()).map_or_else(
+                || ClientError::from(error).into(),
+                OnesumError::InvalidCredential,
+            )),
+        }
     }
 
     /// Any other operation than a check-in has the defaults.

@@ -61,8 +61,8 @@ impl Participant {
 
 impl Participant {
     pub(crate) fn request_credential(&self, cursor: &Cursor) -> Result<Step> {
-        let url = cursor
-            .select_other_url(&self.enrolment_urls)
+        let url_index = cursor
+            .select_enrolment_index(self.enrolment_urls.len())
             .ok_or_else(|| {
                 OnesumError::InvalidConfig(
                     "enrolmentUrls is empty; expected the URL of an enrolment server".into(),
@@ -71,7 +71,7 @@ impl Participant {
         let body_path = self.store.get_directory().join(REQUEST_FILE);
         let request = HttpRequest {
             method: "PUT".into(),
-            url: join_url(url, ENROLMENTS_PATH),
+            url: join_url(&self.enrolment_urls[url_index], ENROLMENTS_PATH),
             body_path: Some(body_path.to_string_lossy().into_owned()),
             ..self.build_request(cursor, "")
         };
@@ -89,11 +89,8 @@ impl Participant {
             Ok(credential) => {
                 self.offer_credential(self.create_cursor(Operation::InstallCredential), credential)
             }
-            Err(RequestError::Problem(problem)) if problem.status == 403 => {
-                Err(OnesumError::InvalidCredential(problem.to_string()))
-            }
             Err(error) => {
-                cursor.record_error(error, retry_after)?;
+                cursor.record_enrolment_error(error, retry_after, self.enrolment_urls.len())?;
                 self.request_credential(&cursor)
             }
         }

@@ -205,6 +205,40 @@ fn a_retired_task_is_final_and_only_a_recovery_returns_its_name_to_it() {
 }
 
 #[test]
+fn an_enrolment_ends_only_after_every_url_has_refused_it() {
+    let mut app = App::create_unenrolled();
+    app.config.urls.truncate(1);
+    app.config.enrolment_urls = vec!["https://a.invalid".into(), "https://b.invalid".into()];
+    let public_key = app.launch().get_public_key().unwrap().parse().unwrap();
+    let credential = Credential::issue(&app.fixture.enrolment_key, public_key);
+    let body = serde_json::to_vec(&EnrolmentReply {
+        credential: encode_base64(&credential),
+        device_id: credential.enrolment.device_id,
+        expires_at: Default::default(),
+    })
+    .unwrap();
+    let stale_replies: [fn() -> _; 3] = [
+        || build_problem(ErrorCode::InvalidSignature),
+        || build_problem(ErrorCode::NotFound),
+        || build_reply(200, "a captive portal"),
+    ];
+    for build_stale_reply in stale_replies {
+        let first = expect_request(app.launch().enroll(None));
+        let second = expect_request(app.reply(&first, build_stale_reply()));
+        assert_ne!(second.url, first.url);
+        let retry = expect_request(app.fail(&second));
+        assert_eq!(retry.url, second.url);
+        let step = app.reply(&retry, build_reply(200, body.clone()));
+        assert!(matches!(step, Ok(Step::Enrolled)));
+
+        let refusal = || build_problem(ErrorCode::EnrolmentRefused);
+        assert_error!(app.reply(&second, refusal()), InvalidCredential);
+        let second = expect_request(app.reply(&first, refusal()));
+        assert_error!(app.reply(&second, build_stale_reply()), InvalidCredential);
+    }
+}
+
+#[test]
 fn a_credential_of_a_later_enrolment_key_is_installed_without_another_call() {
     let mut app = App::create_unenrolled();
     assert_error!(app.launch().enroll(None), InvalidConfig, "enrolmentUrls");
