@@ -37,7 +37,8 @@ const GAP_KIND: &str = "gap";
 #[uniffi::export]
 impl Participant {
     /// Starts or continues a transfer that waits for the round's outcome and ends with `Downloaded`.
-    /// With `fullAudit` it includes the member list, which `verifyResult` then audits.
+    /// With `fullAudit` it includes the member list, which `verifyResult` then audits. It never includes the
+    /// members' commitments, so that audit relies on the replicas' sums of them.
     #[uniffi::method(default(full_audit = false))]
     pub fn download_result(&self, round: u64, full_audit: bool) -> Result<Step, OnesumError> {
         let scope = DownloadScope {

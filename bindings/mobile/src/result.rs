@@ -126,7 +126,7 @@ impl RoundResult {
         (self.result.as_ref()).is_ok_and(|result| result.is_receipt_included)
     }
 
-    /// Whether every member's entry was audited.
+    /// Whether every member's entry was audited. The members' commitments are never added.
     pub fn is_audited(&self) -> bool {
         (self.result.as_ref()).is_ok_and(|result| result.members.is_some())
     }

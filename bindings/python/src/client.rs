@@ -570,9 +570,10 @@ impl Client {
         )
     }
 
-    /// Like `fetch_result`, and also validates every member's entry. With `bundle_directory`, it
-    /// saves what `verify_bundle` needs.
-    #[pyo3(signature = (round_number, *, receipt = None, device = None, bundle_directory = None, wait = true, timeout = None))]
+    /// Like `fetch_result`, and also validates every member's entry, and adds the members' commitments. With
+    /// `bundle_directory`, it saves what `verify_bundle` needs. With `without_commitments`, it relies on the
+    /// replicas' sums of the commitments, for a service that has lost them or still runs release 0.5.0.
+    #[pyo3(signature = (round_number, *, receipt = None, device = None, bundle_directory = None, without_commitments = false, wait = true, timeout = None))]
     #[allow(
         clippy::too_many_arguments,
         reason = "they are keyword arguments in Python"
@@ -584,10 +585,14 @@ impl Client {
         receipt: Option<&Receipt>,
         device: Option<&Device>,
         bundle_directory: Option<PathBuf>,
+        without_commitments: bool,
         wait: bool,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, RoundResult>> {
-        let client = self.get_device_client(py, select_witness_device(device, receipt))?;
+        let mut client = self.get_device_client(py, select_witness_device(device, receipt))?;
+        if without_commitments {
+            client = client.without_commitments();
+        }
         let round = convert_round_number(round_number)?;
         let receipt = receipt.map(|receipt| &receipt.signed);
         let audit = async {

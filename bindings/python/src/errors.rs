@@ -137,6 +137,11 @@ impl IntoPyErr for ClientError {
             Self::Verification(RustVerificationError::Fraud(proof)) => {
                 FraudError::new_err((message, proof.to_bytes()))
             }
+            Self::Verification(RustVerificationError::CommitmentsMissing(_)) => {
+                VerificationError::new_err(format!(
+                    "{message}. To rely on the replicas' sums of them, pass without_commitments=True"
+                ))
+            }
             Self::Verification(_)
             | Self::Bundle(BundleError::SumMismatch)
             | Self::Epoch(_)

@@ -41,6 +41,8 @@ pub struct Client {
     have_caches_failed: Arc<AtomicBool>,
     pub(crate) device: Option<Arc<dyn DeviceStore>>,
     pub(crate) sample_key: SampleKey,
+    /// See [`Self::without_commitments`].
+    pub(crate) skips_commitments: bool,
 }
 
 impl Client {
@@ -107,6 +109,7 @@ impl Client {
             trust,
             device: None,
             sample_key: SampleKey::generate(),
+            skips_commitments: false,
         })
     }
 
@@ -127,6 +130,16 @@ impl Client {
     pub fn with_sample_key(&self, sample_key: SampleKey) -> Self {
         Self {
             sample_key,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client whose audits do not download the members' commitments, and rely on the replicas' sums of
+    /// them. It is for a service that has lost them, or still runs release 0.5.0.
+    #[must_use]
+    pub fn without_commitments(&self) -> Self {
+        Self {
+            skips_commitments: true,
             ..self.clone()
         }
     }

@@ -42,16 +42,26 @@ impl Client {
         {
             Ok(()) => Ok(Some(document.into())),
             Err(_) if self.is_absence_proven(outcome).await? => Ok(None),
-            Err(error) => Err(match error.code() {
-                Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost | ErrorCode::NotFound) => {
-                    let detail = format!(
-                        "{error}. Its stores may have lost them, it may still run release 0.5.0, or it may withhold them"
-                    );
-                    VerificationError::CommitmentsMissing(detail).into()
-                }
-                _ => error,
-            }),
+            Err(error) => Err(self.explain_absence(outcome.outcome().round(), error).await),
         }
+    }
+
+    /// Classifies the `error` of a page of `round`, whose absence no signed record explains.
+    async fn explain_absence(&self, round: RoundNumber, error: ClientError) -> ClientError {
+        match error.code() {
+            // The whole result may have expired, although a cache still has the sum and the member list.
+            Some(ErrorCode::ResultExpired) => match self.has_round_expired(round).await {
+                Ok(true) => return error,
+                Err(outage) if outage.is_outage() => return outage,
+                _ => {}
+            },
+            Some(ErrorCode::OutcomeLost | ErrorCode::NotFound) => {}
+            _ => return error,
+        }
+        let detail = format!(
+            "{error}. Its stores may have lost them, it may still run release 0.5.0, or it may withhold them"
+        );
+        VerificationError::CommitmentsMissing(detail).into()
     }
 
     /// Appends the records of the pages that `document` lacks.
@@ -99,14 +109,14 @@ impl Client {
             return Ok(true);
         }
         let expiry = compute_commitment_expiry(outcome.outcome().round());
-        Ok(self.has_outcome_since(expiry).await
+        Ok(self.has_outcome_since(expiry).await?
             || outcome.may_lack_commitments(&self.fetch_epochs().await?.task))
     }
 
     /// Whether the service has a certificate of `first_round` or a later round. A restore loses a range of
     /// outcomes, so an exponential search looks between the lost and the pending ones. Unlike a request for the
     /// open round, it also works after the task has ended.
-    async fn has_outcome_since(&self, first_round: RoundNumber) -> bool {
+    async fn has_outcome_since(&self, first_round: RoundNumber) -> Result<bool, ClientError> {
         let (mut start, mut end, mut round) = (first_round.0, None, first_round);
         for _ in 0..MAX_OUTCOME_PROBE_COUNT {
             let mut result = self.fetch_outcome(round, Wait::NonBlocking).await;
@@ -115,11 +125,12 @@ impl Client {
                 result = self.confirm_pending_outcome(round).await;
             }
             match result {
-                Ok(_) => return true,
+                Ok(_) => return Ok(true),
                 Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => {
                     start = round.0.saturating_add(1);
                 }
                 Err(error) if error.is_end_of_chain() => end = Some(round.0),
+                Err(error) if error.is_outage() => return Err(error),
                 Err(_) => break,
             }
             round = RoundNumber(match end {
@@ -128,6 +139,6 @@ impl Client {
                 Some(_) => break,
             });
         }
-        false
+        Ok(false)
     }
 }

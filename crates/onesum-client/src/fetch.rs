@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::{
-    ErrorCode, Problem, RefusedUpload, build_members_path, build_outcome_path, build_proof_path,
-    build_refusals_path, build_sum_path,
+    ErrorCode, Problem, RefusedUpload, build_members_path, build_model_file_path,
+    build_outcome_path, build_proof_path, build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
-    Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber,
-    SignatureError, TaskId, Verdict, VerificationError, VerifiedOutcome, VerifiedSum, Version,
-    Witness,
+    Digest, Document, MemberList, ModelDigest, Receipt, ReceiptError, ReceiptStatement,
+    RoundNumber, SignatureError, TaskId, Verdict, VerificationError, VerifiedOutcome, VerifiedSum,
+    Version, Witness,
 };
 use onesum_runtime::run_blocking;
 use tokio::sync::Notify;
@@ -469,13 +469,15 @@ impl Client {
     /// Downloads everything that [`Bundle::audit`] needs, and checks only digests and certificates.
     ///
     /// It fails if the service lacks the commitments, unless a certificate shows that they have expired,
-    /// or a link that the round [may lack them](VerifiedOutcome::may_lack_commitments).
+    /// or a link that the round [may lack them](VerifiedOutcome::may_lack_commitments). A client
+    /// [without commitments](Self::without_commitments) does not request them.
     pub async fn download_bundle(&self, outcome: &VerifiedOutcome) -> Result<Bundle, ClientError> {
         let (round, files) = (
             outcome.outcome().round(),
             self.download_files(outcome).await?,
         );
-        let list = (files.members.clone()).filter(|_| outcome.outcome().to_release().is_some());
+        let needs_commitments = !self.skips_commitments && outcome.outcome().to_release().is_some();
+        let list = (files.members.clone()).filter(|_| needs_commitments);
         let Some(list) = list else {
             return Ok(Bundle {
                 round,
@@ -494,16 +496,7 @@ impl Client {
             Err(error) => {
                 // Withheld commitments must not hide a proof of fraud.
                 self.verify_files(files, round, None).await?;
-                // The whole result may have expired, although a cache still has the sum and the member list.
-                let (path, digest) = (build_members_path(round), outcome.outcome().list_digest);
-                match (self
-                    .aggregators
-                    .download(&path, digest, outcome.list_size()))
-                .await
-                {
-                    Err(expiry) if expiry.code() == Some(ErrorCode::ResultExpired) => Err(expiry),
-                    _ => Err(error),
-                }
+                Err(error)
             }
         }
     }
@@ -517,6 +510,22 @@ impl Client {
         files.sum = self.download_any_sum(outcome).await?;
         files.members = Some(self.download_members(outcome).await?);
         Ok(files)
+    }
+
+    /// Asks the aggregators whether `round` has passed `retained_rounds`. The answer is unsigned.
+    ///
+    /// A cache in their place may still have the round's files. So this requests a model file that no round
+    /// has, which a cache forwards but cannot keep.
+    pub async fn has_round_expired(&self, round: RoundNumber) -> Result<bool, ClientError> {
+        let path = build_model_file_path(round, ModelDigest::NONE);
+        let parse = |status, body: &[u8]| match check_status(status, body) {
+            Err(error) if error.code() != Some(ErrorCode::ModelNotPublished) => Err(error),
+            _ => Ok(false),
+        };
+        match self.aggregators.fetch(&path, parse).await {
+            Err(error) if error.code() == Some(ErrorCode::ResultExpired) => Ok(true),
+            result => result,
+        }
     }
 
     /// Fetches the uploads that failed validation in `round`, which is open or still retained. The

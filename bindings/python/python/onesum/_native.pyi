@@ -416,6 +416,7 @@ class Client:
         receipt: Receipt | None = None,
         device: Device | None = None,
         bundle_directory: _PathLike | None = None,
+        without_commitments: bool = False,
         wait: bool = True,
         timeout: float | None = None,
     ) -> RoundResult: ...

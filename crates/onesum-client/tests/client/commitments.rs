@@ -154,7 +154,7 @@ async fn a_cached_member_list_does_not_hide_the_expiry_of_the_result() {
     let mock = build_mock();
     let members = get_published_round().members.to_bytes();
     mock.inject_always("node9 /members$", Fault::AnswerFromCache(Some(members), 60));
-    for pattern in ["/members$", "/commitments/"] {
+    for pattern in ["/members$", "/commitments/", "/models/"] {
         mock.inject_always(pattern, Fault::Reject(ErrorCode::ResultExpired, None));
     }
     let client = mock.build_cached_client();
@@ -162,6 +162,30 @@ async fn a_cached_member_list_does_not_hide_the_expiry_of_the_result() {
     let error = audit.await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::ResultExpired), "{error}");
     assert!(mock.count_requests("/commitments/") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_in_place_of_the_aggregators_do_not_hide_the_expiry_of_the_result() {
+    let mock = build_mock();
+    for pattern in ["/commitments/", "/models/"] {
+        mock.inject_always(pattern, Fault::Reject(ErrorCode::ResultExpired, None));
+    }
+    let error = audit_round(&mock).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::ResultExpired), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_evidence_is_not_reported_as_withheld_commitments() {
+    for pattern in ["/22/outcome", "/models/"] {
+        let mock = build_mock();
+        mock.inject_always(
+            "/commitments/",
+            Fault::Reject(ErrorCode::ResultExpired, None),
+        );
+        mock.inject_always(pattern, Fault::Reject(ErrorCode::Unavailable, None));
+        let error = audit_round(&mock).await.unwrap_err();
+        assert!(error.is_outage(), "{pattern}: {error}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,4 +197,15 @@ async fn a_round_before_an_upgrade_is_audited_without_commitments() {
     assert!(audit_round(&mock).await.unwrap().0.are_commitments_added);
     mock.inject_always("/commitments/", Fault::Reject(ErrorCode::OutcomeLost, None));
     assert!(!audit_round(&mock).await.unwrap().0.are_commitments_added);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_without_commitments_audits_a_service_that_has_none() {
+    let mock = build_mock();
+    mock.inject_always("/commitments/", Fault::Reject(ErrorCode::NotFound, None));
+    let client = mock.build_client(2).without_commitments();
+    let audit = client.audit_round(ROUND, None, Wait::NonBlocking);
+    let (result, bundle) = audit.await.unwrap();
+    assert!(result.sum.is_some() && result.members.is_some());
+    assert!(!result.are_commitments_added && bundle.commitments.is_none());
 }

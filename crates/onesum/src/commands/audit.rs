@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use onesum_client::Wait;
 
-use super::client_arguments::{ClientArguments, RoundRange, is_round_expired, skip_expired};
+use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
 use super::commitment_arguments::{CommitmentArguments, explain_audit_error};
 use super::fraud_proof::FraudArguments;
 use super::result_summary::{ResultSummary, print_gap};
@@ -32,7 +32,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
-    let client = arguments.client.build_client(&display)?;
+    let client = (arguments.commitments).configure_client(arguments.client.build_client(&display)?);
     let range = &arguments.range;
     let wait = if arguments.wait {
         Wait::UntilFinal
@@ -52,17 +52,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 }
             };
             let round = outcome.outcome().round();
-            let audit = || arguments.commitments.audit_outcome(&client, &outcome);
+            let audit = || client.audit_outcome(&outcome, None);
             let audit = skip_expired(client.retry_if_waiting(arguments.wait, audit).await);
             let audit = audit.map_err(|error| explain_audit_error(error, &arguments.fraud));
             let summary = match audit.with_context(|| format!("round {round}"))? {
-                Some(result) => {
+                Some((result, _)) => {
                     audited_round = Some(round);
                     ResultSummary::from_result(&result)
                 }
                 None => {
+                    let has_expired = |round| {
+                        let client = &client;
+                        client.retry_if_waiting(arguments.wait, move || {
+                            client.has_round_expired(round)
+                        })
+                    };
                     if let Some(earlier_round) = audited_round.take()
-                        && !is_round_expired(&client, earlier_round).await?
+                        && !has_expired(earlier_round).await?
                     {
                         bail!(
                             "round {round}: the aggregators say that it has expired, but they retain the earlier round {earlier_round}"

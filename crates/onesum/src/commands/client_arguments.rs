@@ -12,9 +12,7 @@ use onesum_client::{
     select_task,
 };
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{
-    DeviceId, FIRST_TASK_NAME, Receipt, RoundNumber, Task, Trust, VerifiedOutcome,
-};
+use onesum_protocol::{FIRST_TASK_NAME, Receipt, RoundNumber, Task, Trust, VerifiedOutcome};
 use onesum_tensors::{EncodeError, TaskMismatch};
 use url::Url;
 
@@ -251,12 +249,6 @@ pub fn skip_lost<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientE
         Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Asks the aggregators, past any cache, whether `round` has passed its retention.
-pub async fn is_round_expired(client: &Client, round: RoundNumber) -> Result<bool, ClientError> {
-    let lookup = skip_lost(client.fetch_receipt(round, DeviceId([0; 16])).await);
-    Ok(skip_expired(lookup)?.is_none())
 }
 
 /// Parses a round's number.

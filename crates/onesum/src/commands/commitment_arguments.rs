@@ -1,8 +1,8 @@
 //! Lets `result` and `audit` verify a round whose commitments the service lacks.
 
 use anyhow::anyhow;
-use onesum_client::{Bundle, Client, ClientError, RoundResult};
-use onesum_protocol::{VerificationError, VerifiedOutcome};
+use onesum_client::{Client, ClientError};
+use onesum_protocol::VerificationError;
 
 use super::fraud_proof::FraudArguments;
 
@@ -14,33 +14,12 @@ pub struct CommitmentArguments {
 }
 
 impl CommitmentArguments {
-    /// Like [`Client::download_bundle`], but applies `--without-commitments`.
-    pub async fn download_bundle(
-        &self,
-        client: &Client,
-        outcome: &VerifiedOutcome,
-    ) -> Result<Bundle, ClientError> {
-        if !self.without_commitments {
-            return client.download_bundle(outcome).await;
+    /// Applies `--without-commitments` to `client`.
+    pub fn configure_client(&self, client: Client) -> Client {
+        match self.without_commitments {
+            true => client.without_commitments(),
+            false => client,
         }
-        Ok(Bundle {
-            round: outcome.outcome().round(),
-            files: client.download_files(outcome).await?,
-            commitments: None,
-        })
-    }
-
-    /// Like [`Client::audit_outcome`], but applies `--without-commitments`.
-    pub async fn audit_outcome(
-        &self,
-        client: &Client,
-        outcome: &VerifiedOutcome,
-    ) -> Result<RoundResult, ClientError> {
-        if !self.without_commitments {
-            return Ok(client.audit_outcome(outcome, None).await?.0);
-        }
-        let bundle = self.download_bundle(client, outcome).await?;
-        bundle.audit(&client.get_latest_trust(), None)
     }
 }
 

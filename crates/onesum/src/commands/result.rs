@@ -55,7 +55,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } = arguments;
     let display = ProgressDisplay::start();
     let receipt = (arguments.receipt.as_ref().map(read_receipt_file)).transpose()?;
-    let mut client = (arguments.client).build_receipt_client(&display, receipt.as_ref())?;
+    let client = (arguments.client).build_receipt_client(&display, receipt.as_ref())?;
+    let mut client = arguments.commitments.configure_client(client);
     if let Some(path) = &arguments.device {
         client = client.with_device(Arc::new(DeviceFile::open(path)?));
     }
@@ -82,7 +83,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             result => {
                 let (outcome, has_waited) = result?;
-                let download = || arguments.commitments.download_bundle(&client, &outcome);
+                let download = || client.download_bundle(&outcome);
                 let bundle = (client.retry_if_waiting(has_waited, download).await)
                     .map_err(|error| explain_audit_error(error, &arguments.fraud))?;
                 let schema = match mean_writer.needs_schema() {

@@ -11,9 +11,7 @@ use onesum_protocol::{DeviceId, MemberList, RoundNumber};
 use serde::Serialize;
 use serde_json::json;
 
-use super::client_arguments::{
-    ClientArguments, RoundRange, is_round_expired, skip_expired, skip_lost,
-};
+use super::client_arguments::{ClientArguments, RoundRange, skip_expired, skip_lost};
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -160,6 +158,12 @@ async fn fetch_retained_refusals(
     // An expired round's list is empty too.
     let is_expired = uploads.is_empty() && is_round_expired(client, round).await?;
     Ok((!is_expired).then_some(uploads))
+}
+
+/// Unlike [`Client::has_round_expired`], it needs no replica to answer for a retained round.
+async fn is_round_expired(client: &Client, round: RoundNumber) -> Result<bool, ClientError> {
+    let lookup = skip_lost(client.fetch_receipt(round, DeviceId([0; 16])).await);
+    Ok(skip_expired(lookup)?.is_none())
 }
 
 /// Returns an empty list unless `round` is published, retained and not lost.

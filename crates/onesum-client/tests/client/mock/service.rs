@@ -386,6 +386,7 @@ impl Mock {
                     .ok_or_else(|| reject(ErrorCode::NotMember))?
                     .to_bytes()
             }
+            ["models", _] => return Err(reject(ErrorCode::ModelNotPublished)),
             _ => return Err(reject(ErrorCode::NotFound)),
         };
         let bounds = range.map(|range| {
