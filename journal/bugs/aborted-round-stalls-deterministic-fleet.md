@@ -1,27 +1,28 @@
-# One aborted round stalls a fleet with deterministic training (open)
+# One aborted round stalled a fleet with deterministic training
 
 **Found by.** A model-run test of the fix of [zero updates](zero-updates-expose-new-device.md).
 
 **How it showed.** Without noise, round 1 had 999 members and was aborted. 1,200 devices with deterministic training then checked in for each round, and rounds 2 to 6 had 201, 0, 0, 0 and 0 members.
 
-**Cause.** An update stays in its round even if that round is aborted. No sum changes the model, so each device repeats its change and stays out. Before, its zero update filled the floor, which exposed the other members.
+**Cause.** An update stayed in its round even if that round was aborted. No sum changes the model, so each device repeated its change and stayed out.
 
-**Fix.** None yet. The guides now say that training must be random. These options were considered, and none was built:
+**Fix.** Once a device has the certificate that its round released no set, the update [may join another round](../../spec/device.md#uploads-that-no-sum-holds) of the same model. At most one sum then holds it, as before.
+`submit` fetches that outcome only when it would refuse the update for a later round that the caller names. A call that names no round may be a rerun, and still gets `UpdateReused`. A phone's job has the outcome from its check of that round.
 
-| Option | Obstacle |
+This was [rejected earlier](../budget-refunds.md#whether-the-update-is-freed-too), since a false abort after a revert of the replicas' memory would put an update into two sums. But an aggregator gains nothing that it lacked:
+it can accept any upload and answer 413, and the same certificate already frees that update. With reverted replicas it can also get two sums of the first round itself.
+
+| Other option | Obstacle |
 |---|---|
 | Send zero again | It restores the leak |
 | The trainer changes the model's digest | The change is still the same, and is recognized by its tensors |
-| Free the update after a certified abort that released no set | [Rejected earlier](../budget-refunds.md#whether-the-update-is-freed-too): after a revert of the replicas' memory, a wrongly freed update can be read exactly. It also changes what a repeated `submit` returns, and costs each device one outcome request for each round. |
+| The trainer perturbs the model | Two sums of nearly equal changes reveal a device that is in only one, and no certificate guards that |
+| Free every update after an abort | A rerun of `submit` would join another round, and each device would fetch one more outcome for each round |
 
-No fix keeps both promises. A device whose training repeats its change can do only three things in the next round:
+**Still open:** after an abort that follows a release, or a gap, the aggregator may hold a sum with the change, and the model stays the same. The device can then send the change again, which puts it into two sums; send something else, which counts towards the floor and hides nothing; or stay out.
+Only the last keeps the update private, so no fix exists for that case.
 
-1. Send the change again. That breaks the rule that [an update belongs to one round](../../spec/device.md#an-update-belongs-to-one-round), which today holds even if the replicas certify a false abort.
-2. Send something else. Such a member counts towards the floor and hides nothing.
-3. Stay out, which is this stall. It costs time, and gives no wrong answer and no leak.
+**Cost.** One request for an outcome, of at most 15 s, before the refusal of a repeated change. No stored format changes.
 
-A trainer could instead perturb the model after an abort, so that the change differs in its last bits. That is the first case without its guard: the trainer gives one model to several rounds, and two sums of nearly equal changes reveal a device that is in only one.
-
-**Cost.** None.
-
-**Test.** `test_a_device_joins_the_round_after_an_abort` is expected to fail.
+**Test.** `test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum`, and in `onesum-client` `tensors_of_an_aborted_round_join_one_more_named_round_of_their_model` and the three tests after it.
+`deterministic_training_joins_the_round_after_a_lost_sum` is expected to fail.

@@ -1,41 +1,47 @@
 """What a device does when its training repeats the change of an earlier round."""
 
-import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import onesum
 import pytest
 
-from deployment import TIMEOUT_SECONDS, PromiseViolation
+from deployment import TIMEOUT_SECONDS
 
 TENSORS = {"weight": np.zeros(8, np.float32)}
 
 
-@pytest.mark.known_issue(
-    "Without noise, a device with deterministic training cannot repeat its change after an aborted round,"
-    " so a fleet of such devices can stay under the floor, with one model, indefinitely.",
-    "Make training random, for example by sampling the batches anew in each round.",
-)
-def test_a_device_joins_the_round_after_an_abort(create_deployment, has_trigger):
-    """The control's training gives another change in round 2."""
+def test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum(
+    create_deployment,
+):
     schema = onesum.Schema(TENSORS, clip=1, clip_norm=1, max_weight=1, noise_multiplier=0)
     deployment = create_deployment(schema=schema).start_service()
-    [device], model = deployment.enroll_devices(1), onesum.ModelFile(TENSORS)
+    devices, model = deployment.enroll_devices(1000), onesum.ModelFile(TENSORS)
     trainer_key = deployment.directory / "authority/trainer.key"
     client = onesum.Client(deployment.trust_path, deployment.urls, trainer_key=trainer_key)
-
-    def count_members(round_number, value):
+    for round_number in range(1, 5):
         client.publish_model(round_number, model)
-        deployment.wait_for_round(round_number)
-        change = {"weight": TENSORS["weight"] + value}
+
+    def submit_change(round_number, device):
+        change = {"weight": TENSORS["weight"] + 0.1}
         update = schema.encode(change, weight=1, device=device, model=model)
-        with contextlib.suppress(onesum.UpdateReusedError):
-            client.submit(device, update, round_number=round_number)
+        client.submit(device, update, round_number=round_number)
+
+    def run_round(round_number, members):
+        deployment.wait_for_round(round_number)
+        with ThreadPoolExecutor(50) as pool:
+            list(pool.map(partial(submit_change, round_number), members))
         deployment.run_admin("close", round_number)
         result = client.fetch_result(round_number, timeout=TIMEOUT_SECONDS)
-        assert result.abort_reason is not None
-        return result.member_count
+        assert result.member_count == len(members)
+        return result
 
-    assert count_members(1, 0.1) == 1
-    if count_members(2, 0.1 if has_trigger else 0.2) == 0:
-        raise PromiseViolation("no sum holds the change of round 1, but it cannot join round 2")
+    for round_number in [1, 2]:
+        assert run_round(round_number, devices[:10]).abort_reason is not None
+    mean = schema.decode(run_round(3, devices))
+    np.testing.assert_allclose(mean.tensors["weight"], 0.1, rtol=1e-5)
+    deployment.wait_for_round(4)
+    for device in [devices[0], devices[-1]]:
+        with pytest.raises(onesum.UpdateReusedError):
+            submit_change(4, device)

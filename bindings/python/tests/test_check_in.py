@@ -128,7 +128,8 @@ def test_the_manual_s_device_sends_no_zero_update_in_place_of_a_repeated_one(
     cluster: onesum.LocalCluster, device: onesum.Device, sample: dict[str, Any]
 ) -> None:
     client = MagicMock(wraps=cluster.client, wait_for_upload_time=MagicMock())
-    cluster.client.publish_model(2, MODEL)
+    # The abort of round 1 frees the change only for a round of the same model.
+    cluster.client.publish_model(2, onesum.ModelFile(TENSORS, settings="other"))
     for round_number, member_count in [(1, 1), (2, 0)]:
         while client.submit.call_count < round_number:
             sample["join_round"](client, SCHEMA, device, lambda *_: {"weight": TENSORS["weight"]})

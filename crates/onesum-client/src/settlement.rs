@@ -9,8 +9,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::submit::load_history;
 use crate::{
-    Client, ClientError, Evidence, MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, Settlement,
-    Wait,
+    Attempt, AttemptStatus, Client, ClientError, Evidence, MAX_EVIDENCE_REQUEST_COUNT,
+    MAX_SETTLEMENT_TIME, Settlement, Wait,
 };
 
 impl Client {
@@ -83,6 +83,20 @@ impl Client {
             true => Duration::ZERO,
             false => started_at.elapsed(),
         })
+    }
+
+    /// Fetches the outcome of the closed round of `attempt`, unless the device has applied it. After a failed request
+    /// the attempt keeps its status.
+    pub(crate) async fn settle_attempt(&self, attempt: &Attempt) {
+        if matches!(
+            attempt.status,
+            AttemptStatus::Prepared | AttemptStatus::Saved
+        ) {
+            let request = self.fetch_evidence(Evidence::Outcome {
+                round: attempt.round,
+            });
+            let _ = timeout(MAX_SETTLEMENT_TIME, Box::pin(request)).await;
+        }
     }
 
     async fn fetch_evidence(&self, evidence: Evidence) -> Result<(), ClientError> {

@@ -220,6 +220,13 @@ impl Client {
                 if !is_requested
                     || !open_round.is_some_and(|round| first.is_in_round(round.descriptor_digest()))
                 {
+                    // An abort frees the update for the named round. The caller starts again if the history changes.
+                    if first.is_exact_update_of(model_digest)
+                        && options.round.is_some_and(|round| round > first.round)
+                        && open_round.is_some_and(|round| round.number() > first.round)
+                    {
+                        self.settle_attempt(first).await;
+                    }
                     let is_named = options.round == Some(first.round);
                     let receipt = (self.recover_receipt(first.round, device_id, is_named)).await?;
                     let is_own = (receipt.as_ref()).is_some_and(|receipt| {

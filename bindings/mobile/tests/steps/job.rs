@@ -4,12 +4,15 @@ use std::fs;
 use std::time::Duration;
 
 use onesum_mobile::{DataType, FailureCause, JobEvent, JobRun, JobStep};
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{CurrentRound, ErrorCode, encode_base64};
+use onesum_protocol::{AbortReason, Certificate, Document, Outcome, Verdict};
 use onesum_tensors::{Schema, SchemaParameters, Values};
 
 use crate::job_service::{Job, ROUND_DURATION, TIME_LIMIT, train_model};
 use crate::privacy::create_noisy_app;
-use crate::support::{ROUND, TENSOR_NAME, build_schema, generate_tensor};
+use crate::support::{
+    ROUND, TENSOR_NAME, announce_model, build_reply, build_schema, generate_tensor,
+};
 use crate::tasks::apply_schema;
 use crate::{App, ELEMENT_COUNT, build_problem, get_host};
 
@@ -202,6 +205,38 @@ fn without_noise_a_repeated_or_weightless_change_does_not_count_towards_the_floo
         job.complete_run();
         assert_eq!(job.events, [build_saved_event(4, false)]);
     }
+}
+
+#[test]
+fn a_repeated_change_joins_the_round_after_an_abort() {
+    let mut job = Job::create_saved();
+    job.publish_round();
+    let publication = job.publication.as_mut().unwrap();
+    let mut outcome: Outcome = Certificate::from_bytes(&publication.outcome)
+        .unwrap()
+        .statement;
+    outcome.verdict = Verdict::Aborted {
+        reason: AbortReason::StorageLost,
+        released: None,
+    };
+    let certificate = job.task.certify(outcome);
+    publication.outcome = certificate.to_bytes();
+    let announcement = announce_model(&job.task, ROUND.next(), job.model.digest());
+    let mut current: CurrentRound = serde_json::from_slice(&announcement).unwrap();
+    current.last_outcome = Some(encode_base64(&certificate));
+    job.fault = Box::new(move |request| {
+        let reply = build_reply(200, serde_json::to_vec(&current).unwrap());
+        request.url.ends_with("/current").then_some(Some(reply))
+    });
+    job.complete_run();
+    let events = job.take_events();
+    assert!(
+        matches!(
+            events[..],
+            [JobEvent::Checked { .. }, JobEvent::Saved { round: 3, .. }]
+        ),
+        "{events:?}"
+    );
 }
 
 #[test]

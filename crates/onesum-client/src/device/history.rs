@@ -2,7 +2,8 @@
 //!
 //! Two sums over the same updates, less one, reveal that one. A server can include an update and
 //! report a failure, so the rule holds from the moment an upload is prepared, whatever any reply
-//! says. Attempts are never removed. Only a certificate can [void](AttemptStatus::Void) one.
+//! says. Attempts are never removed. Only a certificate can [void](AttemptStatus::Void) one, or
+//! let its update join another round of the same model.
 //!
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
@@ -75,6 +76,18 @@ impl Attempt {
     /// another round, so it never frees them.
     pub(crate) fn is_freed(&self) -> bool {
         self.status == AttemptStatus::Void && !self.is_repeated
+    }
+
+    /// Whether this attempt has no noise and names `model_digest`, so that deterministic training for another
+    /// round of that model repeats its update.
+    pub(crate) fn is_exact_update_of(&self, model_digest: ModelDigest) -> bool {
+        self.zcdp.is_none() && self.model_digest == model_digest && !is_no_model(&model_digest)
+    }
+
+    /// Whether the update may join another round of `model_digest`, since no released set holds it. An abort
+    /// changes no model, so a device with deterministic training would otherwise never join again.
+    fn is_freed_for(&self, model_digest: ModelDigest) -> bool {
+        self.status == AttemptStatus::Refunded && self.is_exact_update_of(model_digest)
     }
 
     pub(crate) fn get_hashes(&self) -> UpdateHashes {
@@ -162,6 +175,7 @@ impl History {
                 // That attempt sent nothing of the update. Without noise, it is all that links the two.
                 true if attempt.zcdp.is_some() => {}
                 false if is_same_round => earlier.check_model(attempt.model_digest)?,
+                false if earlier.is_freed_for(attempt.model_digest) => {}
                 _ => {
                     return Err(ClientError::UpdateReused {
                         round: earlier.round,
@@ -234,10 +248,19 @@ impl History {
             _ if update.identity.source_hash == Digest::default() => {
                 in_named_round.find(|attempt| attempt.get_source_hash() == Digest::default())
             }
-            // A void attempt may have a receipt, which only a caller that names its round asks for.
-            _ => in_named_round
-                .find(|attempt| attempt.is_freed() && attempt.get_hashes().overlaps(update.hashes))
-                .or_else(|| self.list_attempts_of(update.hashes).next()),
+            _ => {
+                let is_freed = |attempt: &Attempt| attempt.is_freed_for(update.model_digest);
+                let list_attempts = || self.list_attempts_of(update.hashes);
+                // A freed attempt may have a receipt, which only a caller that names its round asks for.
+                in_named_round
+                    .find(|attempt| {
+                        (attempt.is_freed() || is_freed(attempt))
+                            && attempt.get_hashes().overlaps(update.hashes)
+                    })
+                    .or_else(|| list_attempts().find(|attempt| !is_freed(attempt)))
+                    // A call that names no round may be a rerun.
+                    .or_else(|| list_attempts().last().filter(|_| named_round.is_none()))
+            }
         }
     }
 

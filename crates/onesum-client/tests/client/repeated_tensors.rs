@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use onesum_client::{
     ClientError, DeviceFile, DeviceStore, ModelDigest, PrivacyBudget, SubmitOptions, SubmitReport,
-    Update, prepare_upload,
+    Update, Wait, prepare_upload,
 };
-use onesum_protocol::{Credential, RoundNumber};
+use onesum_protocol::{AbortReason, Credential, RoundNumber, Verdict};
 use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor};
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -423,6 +423,100 @@ async fn tensors_that_a_proxy_refused_join_a_round_after_an_abort() {
             (3, false)
         );
     }
+}
+
+const MODEL: ModelDigest = ModelDigest([1; 32]);
+
+impl Phone {
+    /// Returns a phone whose update has a receipt in round 1. Rounds 1 to 4 have [`MODEL`].
+    async fn with_saved_update() -> Self {
+        let phone = Self::new(0.0);
+        (phone.mock.state.lock().models).extend((1..=4).map(|round| (RoundNumber(round), MODEL)));
+        phone.repeat_update(Some(1), MODEL).await.unwrap();
+        phone
+    }
+
+    /// Returns the round of the receipt, or else the round that the update belongs to.
+    async fn repeat_update(&self, round: Option<u64>, model: ModelDigest) -> Result<u64, u64> {
+        let update = self.encode_for_model(0.1, 1, Model::Digest(model));
+        match self.submit_update(round, update).await {
+            Ok(report) => Ok(report.receipt.statement.round.0),
+            Err(ClientError::UpdateReused { round, .. }) => Err(round.0),
+            Err(error) => panic!("expected UpdateReused, got {error:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tensors_of_an_aborted_round_join_one_more_named_round_of_their_model() {
+    let phone = Phone::with_saved_update().await;
+    phone.mock.abort_round();
+    phone.mock.abort_round();
+    assert_eq!(phone.repeat_update(Some(3), MODEL).await, Ok(3));
+    for (round, expected) in [(Some(1), 1), (Some(3), 3), (None, 3)] {
+        assert_eq!(phone.repeat_update(round, MODEL).await, Ok(expected));
+    }
+    phone.mock.close_round();
+    assert_eq!(phone.repeat_update(Some(4), MODEL).await, Err(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tensors_of_an_aborted_round_join_no_unnamed_round_and_none_of_another_model() {
+    let (phone, other_model) = (Phone::with_saved_update().await, ModelDigest([2; 32]));
+    phone.mock.abort_round();
+    (phone.mock.state.lock().models).insert(RoundNumber(2), other_model);
+    assert_eq!(phone.repeat_update(Some(2), other_model).await, Err(1));
+    phone.mock.abort_round();
+    assert_eq!(phone.repeat_update(None, MODEL).await, Err(1));
+    // The device now has the outcome.
+    assert_eq!(phone.repeat_update(Some(3), MODEL).await, Ok(3));
+    phone.mock.abort_round();
+    let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
+    (client.fetch_outcome(RoundNumber(3), Wait::UntilFinal).await).unwrap();
+    assert_eq!(phone.repeat_update(None, MODEL).await, Err(3));
+    let round = (phone.mock.fixture.derive_round(RoundNumber(4))).with_model(other_model);
+    let update = phone.encode_for_model(0.1, 1, Model::Digest(other_model));
+    let result = prepare_upload(&phone.file, &round, &update).map(drop);
+    assert!(
+        matches!(result, Err(ClientError::UpdateReused { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn tensors_stay_in_a_round_that_has_no_outcome() {
+    let phone = Phone::with_saved_update().await;
+    phone.mock.close_round();
+    assert_eq!(phone.repeat_update(Some(2), MODEL).await, Err(1));
+}
+
+/// Returns what [`Phone::repeat_update`] gives in round 2, if round 1 was aborted after the release of its sum.
+async fn repeat_update_after_release() -> Result<u64, u64> {
+    let phone = Phone::with_saved_update().await;
+    phone.mock.abort_round();
+    {
+        let mut state = phone.mock.state.lock();
+        let (outcome, ..) = state.results.get_mut(&RoundNumber::FIRST).unwrap();
+        outcome.verdict = Verdict::Aborted {
+            reason: AbortReason::StorageLost,
+            released: Some(outcome.members),
+        };
+    }
+    phone.repeat_update(Some(2), MODEL).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn tensors_stay_in_an_aborted_round_that_has_released_its_sum() {
+    assert_eq!(repeat_update_after_release().await, Err(1));
+}
+
+/// Known issue: Without noise, a device with deterministic training cannot repeat a change that a sum may hold. If the model stays the same, as after a recovery or an abort that follows the release of a sum, a fleet of such devices can stay under the floor indefinitely.
+/// Remedy: Make training random, for example by sampling the batches anew in each round.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the device stays out")]
+async fn deterministic_training_joins_the_round_after_a_lost_sum() {
+    let result = repeat_update_after_release().await;
+    assert!(result == Ok(2), "known issue: the device stays out");
 }
 
 #[tokio::test(start_paused = true)]
