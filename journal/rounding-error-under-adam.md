@@ -57,7 +57,7 @@ A value of `x` steps, far below 1, is rounded with a variance of about `|x|` and
 | Remove nothing if the removed floats would be most of the mean | The first rule. In a large embedding the error is most of the mean even if the changed rows are far above it, so [untouched rows moved](bugs/adam-moves-rows-with-small-updates.md). |
 | Remove nothing unless a row exceeds the formula's deviation | It misses rows between the actual deviation and the formula's. |
 | Estimate the deviation from the smallest row | A confidence bound from 100 floats is about 1.4 times too large, and a vector has no rows. |
-| **Estimate it from the median magnitude of all floats, and remove nothing unless a row or a float exceeds the estimate** | Chosen. The rotation gives all floats one error, so the median bounds it from above. A median is a selection, so it has the same bits on every machine. |
+| **Estimate it from the median magnitude of all floats** | Chosen. The rotation gives all floats one error, so the median bounds it from above. A median is a selection, so it has the same bits on every machine. |
 
 Only the first and the chosen option were run. The median needs a temporary copy of the mean, 8 bytes for each float.
 If most floats have changed, the estimate includes their change. They then wait in the residual beside a larger row: about three rounds, if the change is steady and exceeds the actual error.
@@ -70,10 +70,57 @@ One simulated round had 1,000 members with Zipf words and changes of mean zero, 
 | 0.1 | 1 of 1 | 0 | 670 |
 | 0.7 | 1 of 100 | 0 | 57 |
 
+## A mean that nowhere exceeds the error
+
+Such a mean was once applied whole, because the estimate may have measured a dense change of small updates, and removing that would stop the whole model. That guess was wrong once the residual existed.
+A steady change adds up there, and a model that has not moved gets the same change again. So the mean now enters the residual like any other, and a dense change of 0.8 of the formula's deviation is applied within four rounds.
+The exception was also erratic. The error alone puts one of 2,000,000 floats beyond five deviations in about two rounds of three, so chance decided whether every weight moved.
+
+## What no rule can do
+
+The error of a float is a sum over all members and, through the rotation, over many roundings. It is therefore normal to a close approximation, with a deviation `e` that does not depend on that float.
+Take two runs that differ only in one weight, whose true mean is 0 in the first and `z * e` in the second, for `k` rounds. The trainer sees one normal distribution, shifted by `z * sqrt(k)` deviations.
+By the Neyman-Pearson lemma, any rule that has moved the weight with probability `p` in the second run has done so in the first with a probability of at least
+
+    Phi(Phi^-1(p) - z * sqrt(k))
+
+That holds whatever the rule knows about `e`, the other weights or the moments. With exact means, Adam moves the second weight by nearly a whole step at once, for any change above `epsilon`, and never moves the first.
+A rule that does the former with `p` = 0.99 for `z` = 1 moves the untouched weight in 91% of the runs. One that moves an untouched weight only once in a million runs needs `(4.75 / z) ^ 2` rounds for `p` = 0.5.
+So every rule either moves some untouched weights or withholds some changes. Rows avoid that choice only because all floats of a word change together.
+
+The choice for a vector was measured with NumPy copies of the rules, normal errors of a known `e`, `beta1` = 0 and `beta2` = 0.99. Each figure is for 20,000 weights and 100 rounds.
+
+| Rule | Root mean square movement of an untouched weight, in learning rates | Speed at `z` = 0.3 | 1 | 3 | 10 |
+|---|--:|--:|--:|--:|--:|
+| Exact means | 0 | 0.90 | 0.97 | 0.99 | 1.00 |
+| **Keep the error** | 9.5 | 0.28 | 0.69 | 0.94 | 0.99 |
+| Add `e` to `epsilon` | 4.8 | 0.14 | 0.41 | 0.72 | 0.90 |
+| Add `5 * e` | 1.6 | 0.05 | 0.15 | 0.37 | 0.66 |
+| Multiply each step by `max(0, 1 - e^2 / v)`, the share of the second moment that is not error | 1.4 | 0.04 | 0.33 | 0.84 | 0.98 |
+| A threshold and a residual for each float | 0.06 | 0.00 | 0.12 | 0.31 | 0.99 |
+| That, unless the float's sum of squares over all rounds exceeds the error's | 0.06 | 0.00 | 0.15 | 0.87 | 0.99 |
+
+Two models, each as one vector, then gave these losses. The dense one predicts the next of 1,000 words with 82,024 weights, and `e` is its median first change.
+The sparse one is a logistic regression on 200,000 Zipf features, and `e` is 0.2 or 1 times the change from one example. A second seed gave nearly the same order.
+
+| Rule | Dense, 10 rounds | Dense, 100 rounds | Sparse at 0.2, 100 rounds | Sparse at 1, 100 rounds |
+|---|--:|--:|--:|--:|
+| Exact means | 5.054 | 4.046 | 0.5280 | 0.5280 |
+| **Keep the error** | 5.116 | 4.044 | 0.5311 | 0.5399 |
+| Add `5 * e` | 5.657 | 4.088 | 0.5366 | 0.5502 |
+| Multiply by the share | 5.230 | 4.044 | 0.5297 | 0.5407 |
+| Each float | 5.436 | 4.044 | 0.5306 | 0.5514 |
+| Each float, with its sum of squares | 5.391 | 4.038 | 0.5291 | 0.5425 |
+
+Keeping the error is nearest to exact means in the first and the last column, and within 0.006 of the best in the others, so a vector keeps it.
+The rules for each float would also withhold a [dense change near the error](bugs/adam-freezes-dense-tensor.md) again.
+
+The movement has no drift. The error is symmetric and independent between rounds, and Adam's divisor does not depend on its sign, so the steps have a mean of zero and a root mean square of about one learning rate.
+An untouched weight thus moves by about `sqrt(k)` learning rates, while a changed one moves by up to `k`. `unchanged_weights_in_a_vector_with_changes_near_the_error_do_not_drift` checks that on real sums.
+
 ## Limits
 
-- If no row exceeds the estimate, the mean is applied with its error. One mean cannot tell that error from a dense change of small updates, and removing it would stop the whole model.
-- A row that has both untouched floats and many changes near the error keeps its error. A vector counts as one row. One mean cannot separate those floats, and removing them all would hold back every dense vector near the error.
+- A row that has both untouched floats and many changes near the error keeps its error. A vector counts as one row.
 - A change below the threshold is late: by about `(5 / z) ^ 2` rounds for `z` deviations in a sparse tensor, and by `(1.5 / z) ^ 2` if every float of its row has such a change. A change that is not repeated stays in the residual, unless it is beyond the threshold.
 
 ## The loss

@@ -7,7 +7,7 @@
 **Cause.** The removal of the rounding error judged a whole tensor. The rare words' means were near the error, so the tensor was not sparse, and kept its error.
 
 **Fix.** Each [row](../rounding-error-under-adam.md#rows) of such a tensor is also tested alone.
-**Still open:** untouched floats in a vector, or within a row, beside many changes near the error. Flower's own optimizers get the mean with its error.
+**Still open:** untouched floats in a vector, or within a row, beside many changes near the error. [No rule](../rounding-error-under-adam.md#what-no-rule-can-do) both keeps those and applies the changes. [Flower's own optimizers](flower-adam-moves-untouched-weights.md) get the mean with its error.
 
 **Cost.** A row whose change is below one deviation of the error moves only once that change has added up.
 

@@ -6,8 +6,20 @@
 
 **Cause.** The old schema applied a twentieth of the stated norm, so that had adapted to 18. A lineage carries its norm across a reshape, and the new schema applies all of it.
 
-**Fix.** The upgrade step now starts a new lineage from the latest model, whose norm begins at the new schema's. That loses the optimizer's moments.
+**Fix.** A reshape [converts the clip norm](../../spec/lineage.md#reshapes), so that devices apply the same norm as before. The steps that 0.5.0 wrote replay as before.
+If those steps have already completed the reshape, the norm after the last of them falls to the converted one, unless a mean has since raised it, which shows that the jump has decayed.
+The upgrade step now keeps the lineage and its moments. An earlier fix only changed that step, to start a new lineage, and so left the jump to anyone who missed it.
 
-**Not built.** Scaling the norm at the reshape. The old trainer records that step, so this release would have to replay it differently from its writer. A lineage that is continued across such a reshape therefore still has the jump, which decays by 10% with each sum.
+Each row is one run with 1,000 devices and noise. The servers began as 0.5.0, and the first trainer was the package of 0.5.0. Each run ended with a restart without the checkpoint, and with `verify-model`.
 
-**Test.** None; the new step has not been run.
+| The trainer is updated | Norm of the mean before | In rounds whose model the old trainer published | In the new trainer's first round |
+|---|--:|--:|--:|
+| As the changelog says, before the reshape | 0.104 | None | 0.096 |
+| Once the old one has recorded the reshape | 0.103 | 1.83 | 0.085 |
+| Once the old one has completed it | 0.104 | 1.67 in the second | 0.086 |
+
+A round's model cannot be replaced, so the third column has no fix but the order of the upgrade.
+
+**Cost.** The upgrade closes eight rounds. A lineage with such a reshape is replayed in full, because a checkpoint of 0.5.0 lacks the converted norm, until this release has recorded a step.
+
+**Test.** `a_lineage_of_version_2_continues_with_the_applied_norm_at_any_step_of_its_reshape`, on a lineage that 0.5.0 wrote, and `the_sum_that_completes_the_reshape_keeps_the_applied_norm` in `onesum-training`.

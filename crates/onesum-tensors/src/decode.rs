@@ -62,7 +62,25 @@ impl Schema {
         model: ModelDigest,
     ) -> Result<WeightedMean, DecodeError> {
         let clip_scale = compute_clip_scale(self.compute_float_scale(model));
-        self.decode_with_clip_scale(sum, member_count, model, clip_scale)
+        self.decode_with_clip_scale(sum, member_count, model, clip_scale, DataType::Float16)
+    }
+
+    /// Like [`Self::decode_for_model`], but the mean of a `float16` tensor is `float32`. The smallest `float16` can
+    /// exceed [the rounding error](Self::estimate_rounding_deviation), which then no longer has a normal distribution.
+    pub fn decode_without_float16(
+        &self,
+        sum: &[i64],
+        member_count: u32,
+        model: ModelDigest,
+    ) -> Result<WeightedMean, DecodeError> {
+        let clip_scale = compute_clip_scale(self.compute_float_scale(model));
+        self.decode_with_clip_scale(
+            sum,
+            Some(member_count),
+            model,
+            clip_scale,
+            DataType::Float32,
+        )
     }
 
     /// Decodes as releases before 0.6.0 did, in which a model's smaller clip norm also reduced each clip.
@@ -78,6 +96,7 @@ impl Schema {
             Some(member_count),
             model,
             self.compute_float_scale(model),
+            DataType::Float16,
         )
     }
 
@@ -107,6 +126,7 @@ impl Schema {
         member_count: Option<u32>,
         model: ModelDigest,
         clip_scale: f64,
+        float16_mean_type: DataType,
     ) -> Result<WeightedMean, DecodeError> {
         self.check_decoding()?;
         if sum.len() != self.dimension() {
@@ -150,19 +170,20 @@ impl Schema {
                 Encoding::Float { clip, step } => {
                     let (clip, step) = (clip * clip_scale, step * float_scale);
                     let scale = step * step_ratio / float_divisor;
+                    let dtype = match spec.dtype {
+                        DataType::Float16 => float16_mean_type,
+                        dtype => dtype,
+                    };
                     match &restored {
                         Some(floats) => decode_floats(
                             floats[segment.range.clone()].iter().copied(),
-                            spec.dtype,
+                            dtype,
                             scale,
                             clip,
                         ),
-                        None => decode_floats(
-                            sums.iter().map(|&sum| sum as f64),
-                            spec.dtype,
-                            scale,
-                            clip,
-                        ),
+                        None => {
+                            decode_floats(sums.iter().map(|&sum| sum as f64), dtype, scale, clip)
+                        }
                     }
                 }
                 Encoding::Integer {

@@ -105,6 +105,17 @@ impl Schema {
         }
     }
 
+    /// Returns the fraction of a model's clip norm that devices apply. It is 1 unless the schema's `clip_norm` exceeds the
+    /// norm that its clips permit.
+    pub fn compute_applied_norm_fraction(&self) -> f64 {
+        match (self.check_every_clip_norm(), self.get_max_norm()) {
+            (Err(ClipNormError::ExceedsClips { clip_norm, .. }), Some(max_norm)) => {
+                max_norm / clip_norm
+            }
+            _ => 1.0,
+        }
+    }
+
     fn check_float_scale(&self, float_scale: f64) -> Result<(), ClipNormError> {
         let parameters = self.parameters();
         let (Some(clip_norm), Some(max_norm)) = (parameters.clip_norm, self.get_max_norm()) else {

@@ -122,7 +122,16 @@ impl AdaptiveClipping {
         // Noise can take the share beyond 0 or 1. Clamping it would bias the quantile.
         let error = mean.metrics[IS_CLIPPED_METRIC] - (1.0 - self.quantile);
         let exponent = (self.learning_rate * error).clamp(-1.0, 1.0);
-        (clip_norm * ((2.0 + exponent) / (2.0 - exponent)))
-            .clamp(*RoundClipNorm::RANGE.start(), *RoundClipNorm::RANGE.end())
+        scale_clip_norm(clip_norm, (2.0 + exponent) / (2.0 - exponent))
     }
+}
+
+/// Returns the clip norm with which devices apply the same norm under `target` as with `clip_norm` under `source`.
+pub(crate) fn convert_clip_norm(clip_norm: f64, source: &Schema, target: &Schema) -> f64 {
+    let factor = source.compute_applied_norm_fraction() / target.compute_applied_norm_fraction();
+    scale_clip_norm(clip_norm, factor)
+}
+
+fn scale_clip_norm(clip_norm: f64, factor: f64) -> f64 {
+    (clip_norm * factor).clamp(*RoundClipNorm::RANGE.start(), *RoundClipNorm::RANGE.end())
 }

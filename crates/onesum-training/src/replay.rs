@@ -8,11 +8,11 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::{Gap, find_previous_round, find_spec};
 use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task, Trust, VerifiedOutcome};
-use onesum_tensors::{ModelFile, Schema, WeightedMean};
+use onesum_tensors::{Schema, WeightedMean};
 
 use crate::archive::{Archive, Event, Manifest, Step, build_outcome_name, build_sum_name};
 use crate::checkpoint::{Origin, decode_checkpoint, encode_checkpoint};
-use crate::publication::ModelFiles;
+use crate::publication::{ModelFiles, convert_clip_norm};
 use crate::reshape::{PendingReshape, ReshapeDigests, ReshapeState, reshape_model};
 use crate::rounding_error::Residuals;
 use crate::weights::Weights;
@@ -29,6 +29,9 @@ pub(crate) struct Replay {
     pub(crate) pending_reshapes: Vec<PendingReshape>,
     origin: Origin,
     version_2_step_count: usize,
+    /// The converted clip norm of a reshape that a step of version 2 has completed without that conversion, for as
+    /// long as no mean has raised the clip norm. No checkpoint has it.
+    max_clip_norm: Option<f64>,
 }
 
 /// A round's sum, decoded with the schema and the model that its outcome names.
@@ -90,6 +93,7 @@ impl Replay {
             current: ModelFiles::new(schema, model),
             pending_reshapes: Vec::new(),
             version_2_step_count: manifest.version_2_step_count,
+            max_clip_norm: None,
             archive,
         })
     }
@@ -136,6 +140,7 @@ impl Replay {
                     .clip_norm
                     .or(self.current.schema.parameters().clip_norm);
                 self.state.clip_norm = publication.clipping.and(clip_norm);
+                self.max_clip_norm = publication.clipping.and(self.max_clip_norm);
                 self.state.publication = publication;
             }
             Event::Reshape(digests) => self.add_reshape(digests)?,
@@ -164,16 +169,40 @@ impl Replay {
                 self.state.next_round = event.get_next_round();
             }
         }
-        self.state.step_count += 1;
         self.state.reshapes.pending =
             Vec::from_iter(self.pending_reshapes.iter().map(|reshape| reshape.digests));
-        update_files(&self.state, &mut self.current, &mut self.pending_reshapes)?;
+        self.add_published_models()?;
+        self.state.step_count += 1;
+        // A trainer that continues the archive publishes before it records a step.
+        if self.state.step_count == self.version_2_step_count {
+            self.state.clip_norm = self.compute_limited_clip_norm();
+            self.max_clip_norm = None;
+            self.add_published_models()?;
+        }
+        Ok(sum.map(|sum| sum.mean))
+    }
+
+    /// Builds each file from the state, and adds the published ones to the lineage.
+    fn add_published_models(&mut self) -> Result<(), LineageError> {
+        let converts_clip_norm = !self.is_version_2_step();
+        update_current_files(&self.state, &mut self.current)?;
+        update_reshaped_files(
+            &self.state,
+            &self.current,
+            &mut self.pending_reshapes,
+            converts_clip_norm,
+        )?;
         let digests = Vec::from_iter(
             self.list_files()
                 .map(|files| files.published_model.digest().0),
         );
         self.state.model_digests.extend(digests);
-        Ok(sum.map(|sum| sum.mean))
+        Ok(())
+    }
+
+    fn compute_limited_clip_norm(&self) -> Option<f64> {
+        let max_clip_norm = self.max_clip_norm.unwrap_or(f64::INFINITY);
+        (self.state.clip_norm).map(|clip_norm| clip_norm.min(max_clip_norm))
     }
 
     /// Whether the next step has the arithmetic of version 2.
@@ -181,8 +210,13 @@ impl Replay {
         self.state.step_count < self.version_2_step_count
     }
 
+    /// Whether the next step removes the rounding error from its mean.
+    fn removes_error(&self) -> bool {
+        self.state.optimizer.normalizes_changes() && !self.is_version_2_step()
+    }
+
     fn apply_sum(&mut self, sum: &VerifiedSum) {
-        let removes_error = self.state.optimizer.normalizes_changes() && !self.is_version_2_step();
+        let removes_error = self.removes_error();
         let (state, schema, mean) = (&mut self.state, &self.current.schema, &sum.mean);
         state.sum_count += 1;
         state.reshapes.is_after_gap = false;
@@ -203,8 +237,12 @@ impl Replay {
         });
         // A later schema may have a fixed clip norm.
         if state.publication.check(schema).is_ok() {
+            let previous_clip_norm = state.clip_norm;
             state.clip_norm = (state.publication.clipping.zip(state.clip_norm))
                 .map(|(clipping, clip_norm)| clipping.adapt_clip_norm(clip_norm, mean));
+            if state.clip_norm > previous_clip_norm {
+                self.max_clip_norm = None;
+            }
         }
     }
 
@@ -243,12 +281,19 @@ impl Replay {
         };
         let is_version_2_step = self.is_version_2_step();
         let is_recovery = self.state.reshapes.is_after_gap && !is_version_2_step;
-        let (state, files) = (&mut self.state, self.pending_reshapes[index].files.clone());
+        let files = self.pending_reshapes[index].files.clone();
+        let clip_norm = (self.compute_limited_clip_norm())
+            .map(|clip_norm| convert_clip_norm(clip_norm, &self.current.schema, &files.schema));
+        let state = &mut self.state;
         let sources = state.reshapes.retained.iter().chain([&state.weights]);
         let weights = Weights::from_reshaped_model(&files.schema, &files.model, sources)?;
         let previous = mem::replace(&mut state.weights, weights);
         (state.reshapes).retain_elements(previous, &state.weights, is_recovery);
         (self.current, state.schema_digest) = (files, digest);
+        match is_version_2_step {
+            true => self.max_clip_norm = clip_norm,
+            false => state.clip_norm = clip_norm,
+        }
         // The rounds of an earlier reshape have passed. A later one stays if its template fits the new model.
         let mut later_reshapes = self.pending_reshapes.split_off(index + 1);
         // A zero template would remove the tensors that this reshape has added, so the trainer records it again.
@@ -273,6 +318,9 @@ impl Replay {
     /// Continues from `checkpoint`, if it is intact and is that of one of `steps`.
     pub(crate) fn restore_checkpoint(&mut self, checkpoint: &[u8], steps: &[Step]) -> Option<()> {
         let state = decode_checkpoint(checkpoint, self.origin, steps)?;
+        if state.step_count <= self.version_2_step_count && self.needs_conversion(steps) {
+            return None;
+        }
         let mut current = self.current.clone();
         if state.schema_digest != self.origin.0 {
             current.schema = self
@@ -281,7 +329,7 @@ impl Replay {
                 .ok()?
                 .into();
         }
-        update_files(&state, &mut current, &mut []).ok()?;
+        update_current_files(&state, &mut current).ok()?;
         let load_reshape = |&digests| {
             PendingReshape::load(
                 &self.archive,
@@ -297,10 +345,23 @@ impl Replay {
             .iter()
             .map(load_reshape)
             .collect::<Option<_>>()?;
-        update_reshaped_files(&state, &current.model, &mut reshapes).ok()?;
+        update_reshaped_files(&state, &current, &mut reshapes, true).ok()?;
         let step = steps.get(state.step_count.checked_sub(1)?)?;
         (step.model_digest == current.model.digest())
             .then(|| (self.state, self.current, self.pending_reshapes) = (state, current, reshapes))
+    }
+
+    /// Whether `steps` have adaptive clipping, and a schema that applies another fraction of a clip norm than the
+    /// initial one does. Call it before the first step.
+    fn needs_conversion(&self, steps: &[Step]) -> bool {
+        let fraction = self.current.schema.compute_applied_norm_fraction();
+        let has_clipping = |step: &Step| matches!(step.event, Event::Publication { publication } if publication.clipping.is_some());
+        let has_other_fraction = |step: &Step| match step.event {
+            Event::Reshape(digests) => (self.archive.read_later_schema(digests.schema_digest))
+                .is_ok_and(|schema| schema.compute_applied_norm_fraction() != fraction),
+            _ => false,
+        };
+        steps.iter().any(has_clipping) && steps.iter().any(has_other_fraction)
     }
 
     /// Checks that `event` is what happened to `round`, and returns its sum.
@@ -385,6 +446,9 @@ impl Replay {
             };
         let mean = match self.is_version_2_step() {
             true => schema.decode_with_scaled_clips(&values, member_count, model_digest),
+            false if self.removes_error() => {
+                schema.decode_without_float16(&values, member_count, model_digest)
+            }
             false => schema.decode_for_model(&values, Some(member_count), model_digest),
         }?;
         Ok(Some(VerifiedSum {
@@ -415,27 +479,27 @@ impl Replay {
     }
 }
 
-/// Builds each file from the weights of `state`.
-fn update_files(
-    state: &State,
-    current: &mut ModelFiles,
-    reshapes: &mut [PendingReshape],
-) -> Result<(), LineageError> {
+/// Builds the files from the weights of `state`.
+fn update_current_files(state: &State, current: &mut ModelFiles) -> Result<(), LineageError> {
     current.replace_model(
         state.weights.build_model(&state.settings)?,
         state.publication,
         state.clip_norm,
-    )?;
-    update_reshaped_files(state, &current.model, reshapes)
+    )
 }
 
 fn update_reshaped_files(
     state: &State,
-    model: &ModelFile,
+    current: &ModelFiles,
     reshapes: &mut [PendingReshape],
+    converts_clip_norm: bool,
 ) -> Result<(), LineageError> {
     reshapes.iter_mut().try_for_each(|reshape| {
-        let model = reshape_model(model, &reshape.restored_template)?;
-        (reshape.files).replace_model(model, state.publication, state.clip_norm)
+        let model = reshape_model(&current.model, &reshape.restored_template)?;
+        let clip_norm = state.clip_norm.map(|clip_norm| match converts_clip_norm {
+            true => convert_clip_norm(clip_norm, &current.schema, &reshape.files.schema),
+            false => clip_norm,
+        });
+        (reshape.files).replace_model(model, state.publication, clip_norm)
     })
 }

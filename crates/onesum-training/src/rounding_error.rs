@@ -140,8 +140,8 @@ pub(crate) fn remove_rounding_error(
     let mut previous_residuals = mem::take(residuals);
     let scale = estimate_deviation_scale(&changes);
     (changes.iter_mut()).for_each(|change| change.deviation *= scale);
-    // If no row exceeds the estimate, it may have measured a dense change and not the error.
-    if scale == 0.0 || !changes.iter().any(RoundedChange::exceeds_error) {
+    // The estimate may include a dense change. That adds up in the residuals, which the error does not.
+    if scale == 0.0 {
         return;
     }
     for change in changes {
@@ -180,13 +180,6 @@ impl RoundedChange<'_> {
     /// A tensor without rows counts as one.
     fn get_row_length(&self) -> usize {
         self.find_row_length().unwrap_or(self.values.len().max(1))
-    }
-
-    /// Whether a float or a row is larger than the error explains.
-    fn exceeds_error(&self) -> bool {
-        FloatStatistics::new(self.values, self.deviation).large_count > 0.0
-            || (self.values.chunks(self.get_row_length()))
-                .any(|row| !is_within_error(row, self.deviation))
     }
 
     /// Returns whether each row loses its floats within the threshold.

@@ -1,5 +1,6 @@
 //! Records lineages of rounds that a fixture certifies, and replays them as they are and after alterations.
 
+mod clip_norms;
 mod privacy;
 mod reshapes;
 mod rounding_error;

@@ -104,7 +104,7 @@ fn a_weight_that_no_member_has_changed_stays() {
 /// The error of the mean has a deviation of up to 1.3e-4.
 #[test]
 fn a_dense_change_within_the_threshold_still_moves_every_weight() {
-    for value in [1e-4, 3e-4, 6e-4] {
+    for value in [3e-4, 6e-4] {
         let steps = compute_steps(&[value; LENGTH]);
         let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
         assert!(
@@ -112,6 +112,14 @@ fn a_dense_change_within_the_threshold_still_moves_every_weight() {
             "a change of {value} gives a mean step of {mean_step}"
         );
     }
+}
+
+/// One mean of this change is no larger than the error of other updates. Its sum over three rounds is.
+#[test]
+fn a_dense_change_that_nowhere_exceeds_the_error_moves_every_weight_within_four_rounds() {
+    let steps = train_rounds(&[LENGTH], &[1e-4; LENGTH], 0.0, 4, |_| ());
+    let mean_step = steps.iter().sum::<f64>() / LENGTH as f64;
+    assert!(mean_step > 0.8, "the mean step is {mean_step}");
 }
 
 /// The change is 0.6 deviations of the error, so Adam's first step has its sign for 73% of the weights.
@@ -195,6 +203,27 @@ fn a_weight_that_no_member_has_changed_stays_in_a_vector_with_changes_near_the_e
     );
 }
 
+/// The known issue's bound: the steps of those weights have no direction, so their sum grows with the root of the
+/// number of rounds, and that of a changed weight with the number itself.
+#[test]
+fn unchanged_weights_in_a_vector_with_changes_near_the_error_do_not_drift() {
+    const ROUND_COUNT: u8 = 36;
+    let change = build_row_change();
+    let steps = train_rounds(&[LENGTH], &change, 0.0, ROUND_COUNT, |_| ());
+    let compute_mean = |value: f64, power| {
+        let pairs = steps.iter().zip(&change).filter(|pair| *pair.1 == value);
+        pairs.map(|(step, _)| step.powi(power)).sum::<f64>() / (LENGTH / 4) as f64
+    };
+    let (mean, deviation) = (compute_mean(0.0, 1), compute_mean(0.0, 2).sqrt());
+    let round_count = f64::from(ROUND_COUNT);
+    assert!(mean.abs() < 1.0, "the mean is {mean}");
+    assert!(
+        deviation < 1.25 * round_count.sqrt(),
+        "the deviation is {deviation}"
+    );
+    assert!(compute_mean(3e-4, 1) > 0.9 * round_count);
+}
+
 /// Returns the steps of one round in which only the first row of 100 floats has the change `value`.
 fn compute_steps_of_row_change(value: f64) -> Vec<f64> {
     let mut change = [0.0; LENGTH];
@@ -229,15 +258,52 @@ fn a_row_above_the_error_moves_at_once_after_idle_rounds() {
     }
 }
 
-/// Known issue: With `FedAdam`, weights that no device changed move by the rounding error in a round in which no row of the model changes by more than that error.
-/// Remedy: Lower `clip_norm` or `max_weight`, raise `value_bits`, or use `FedAvg`.
 #[test]
-#[should_panic(expected = "known issue: unchanged weights have moved")]
 fn a_row_that_no_member_has_changed_stays_if_no_change_exceeds_the_error() {
     let steps = compute_steps_of_row_change(3e-6);
     let moved_count = steps[100..].iter().filter(|&&step| step != 0.0).count();
-    assert!(
-        moved_count == 0,
-        "known issue: unchanged weights have moved, {moved_count} of them"
+    assert_eq!(moved_count, 0);
+}
+
+/// The change is about half of the actual deviation of the error.
+#[test]
+fn a_steady_change_that_never_exceeds_the_error_moves_only_its_row() {
+    let mut change = [0.0; LENGTH];
+    change[..100].fill(2e-6);
+    let steps = train_rounds(&[LENGTH / 100, 100], &change, 0.0, 40, |_| ());
+    let mean_step = steps[..100].iter().sum::<f64>() / 100.0;
+    assert!(mean_step > 1.0, "the mean step is {mean_step}");
+    let moved_count = steps[100..].iter().filter(|&&step| step != 0.0).count();
+    assert_eq!(moved_count, 0);
+}
+
+/// The error has a deviation of 1.3e-8, so most of its floats would round to a `float16` of 0.
+#[test]
+fn a_float16_row_that_no_member_has_changed_stays() {
+    let shape = [LENGTH / 100, 100];
+    let text = json!({"version": 3, "value_bits": 9, "max_weight": 1, "clip": 1e-4, "clip_norm": 1e-4, "noise_multiplier": 0,
+        "tensors": [{"name": "weights", "dtype": "float16", "shape": shape}]});
+    let schema = Schema::from_json(&text.to_string()).unwrap();
+    let mut values = vec![f16::ZERO; LENGTH];
+    let model = ModelFile::from_tensors(&[Tensor::new("weights", shape, &values[..])], "").unwrap();
+    values[..100].fill(f16::from_f32(9e-6));
+    let (change, mut sum) = (
+        [Tensor::new("weights", shape, values)],
+        vec![0; schema.dimension()],
     );
+    for index in 0..100 {
+        let key = SigningKey::from_seed(&[index; 32]);
+        let update = (schema.encode(&change, 1, &key, Model::Digest(model.digest()))).unwrap();
+        (sum.iter_mut().zip(&update.values)).for_each(|(sum, &value)| *sum += i64::from(value));
+    }
+    let directory = TempDir::new().unwrap();
+    let mut training = Training::open(directory.path(), &schema, None, Some(&model)).unwrap();
+    training.record_configuration(ADAM, "").unwrap();
+    training.record_start(RoundNumber::FIRST).unwrap();
+    (training.record_simulated_sum(RoundNumber::FIRST, &sum, 100, model.digest())).unwrap();
+    let tensors = training.model().parse_tensors().unwrap();
+    let (changed, unchanged) = tensors[0].elements.as_chunks::<2>().0.split_at(100);
+    let moved_counts = [changed, unchanged]
+        .map(|weights| weights.iter().filter(|&&weight| weight != [0; 2]).count());
+    assert_eq!(moved_counts, [100, 0]);
 }

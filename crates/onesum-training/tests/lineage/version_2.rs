@@ -5,8 +5,10 @@ use std::path::Path;
 
 use super::*;
 
-fn copy_lineage() -> TempDir {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lineage/version-2");
+pub(crate) fn copy_lineage(name: &str) -> TempDir {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/lineage")
+        .join(name);
     let directory = TempDir::new().unwrap();
     for name in ["", "rounds"] {
         fs::create_dir_all(directory.path().join(name)).unwrap();
@@ -26,7 +28,7 @@ fn copy_lineage() -> TempDir {
 #[test]
 fn it_opens_from_its_checkpoint_or_by_a_replay_and_verifies_after_further_steps() {
     for absent_name in ["checkpoint.bin", "rounds/1.sum"] {
-        let directory = copy_lineage();
+        let directory = copy_lineage("version-2");
         let path = |name| directory.path().join(name);
         let schema = Schema::from_json(&fs::read_to_string(path("schema.json")).unwrap()).unwrap();
         let trust = onesum_client::read_trust_file(path("trust.toml")).unwrap();
