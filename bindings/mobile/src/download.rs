@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use onesum_client::{
-    ClientError, Gap, RequestError, RowCheck, WitnessStore, check_status, compute_list_size,
-    find_previous_round, format_byte_range, record_progress, requires_inclusion_proof,
-    verify_outcome, verify_outcome_reply, verify_proof,
+    ClientError, Gap, RequestError, RowCheck, WitnessStore, check_round_status, check_status,
+    compute_list_size, find_previous_round, format_byte_range, record_progress,
+    requires_inclusion_proof, verify_outcome, verify_outcome_reply, verify_proof,
 };
 use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
@@ -91,12 +91,17 @@ impl Participant {
             return Ok(step);
         }
         let checked = match reply {
+            // A cache can keep the outcome of a round that a recovery has lost.
+            Ok((status @ 400.., body)) if !matches!(expectation, Expectation::Outcome(_)) => {
+                let task = self.load_trust()?.task;
+                check_round_status(&task, round, status, &body).map(Vec::from)
+            }
             Ok((status, body)) => self.check_file(&expectation, status, &body)?.map(|()| body),
             Err(error) => Err(error),
         };
         let checked = match checked {
             Err(RequestError::RoundInGap(gap))
-                if file == ResultFile::PreviousOutcome
+                if file != ResultFile::Outcome
                     || (self.witnesses)
                         .has_witnessed_outcome(&self.load_trust()?.task, gap.round)? =>
             {

@@ -45,6 +45,7 @@ impl Client {
             };
             (urls.download_range(path, rows.next_range(), rows.max_file_size(), verify)).await
         };
-        (self.fetch_cacheable(self.aggregators.clone(), download)).await?
+        let result = (self.fetch_cacheable(self.aggregators.clone(), download)).await;
+        self.explain_denial(rows.round(), result).await?
     }
 }

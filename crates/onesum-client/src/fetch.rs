@@ -215,6 +215,25 @@ impl Client {
             .await
     }
 
+    /// A cache can keep the outcome of a round that a recovery has lost. So if `result` denies a file of `round`,
+    /// this returns the error that the aggregators give for its outcome, as a client without a cache gets it.
+    pub(crate) async fn explain_denial<T>(
+        &self,
+        round: RoundNumber,
+        result: Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        use ErrorCode::{NotFound, OutcomeLost, RoundInGap};
+        match result {
+            Err(error) if matches!(error.code(), Some(RoundInGap | NotFound)) => {
+                match Box::pin(self.confirm_pending_outcome(round)).await {
+                    Err(loss) if matches!(loss.code(), Some(RoundInGap | OutcomeLost)) => Err(loss),
+                    _ => Err(error),
+                }
+            }
+            result => result,
+        }
+    }
+
     /// Calls `fetch` with the device's witness, and adds the outcome of `round` to that.
     async fn fetch_and_witness_outcome<F: Future<Output = Result<VerifiedOutcome, ClientError>>>(
         &self,
@@ -425,7 +444,7 @@ impl Client {
                     _ => result,
                 }
             }
-            _ => result,
+            _ => self.explain_denial(outcome.outcome().round(), result).await,
         }
     }
 
@@ -452,7 +471,8 @@ impl Client {
     pub async fn download_members(&self, outcome: &VerifiedOutcome) -> Result<Bytes, ClientError> {
         let (size, outcome) = (outcome.list_size(), outcome.outcome());
         let path = build_members_path(outcome.round());
-        self.download_file(&path, outcome.list_digest, size).await
+        let result = self.download_file(&path, outcome.list_digest, size).await;
+        self.explain_denial(outcome.round(), result).await
     }
 
     pub(crate) async fn download_file(
@@ -577,7 +597,16 @@ impl Client {
             result = (self.fetch_and_witness_outcome(round, fetch, &AtomicBool::new(false))).await;
         }
         match result {
-            Err(ClientError::RoundInGap(gap)) => Err(gap.to_lost_outcome().into()),
+            // `outcome` itself may come from a cache, and be in that gap.
+            Err(ClientError::RoundInGap(gap)) => {
+                match self
+                    .confirm_pending_outcome(outcome.outcome().round())
+                    .await
+                {
+                    Err(own_gap @ ClientError::RoundInGap(_)) => Err(own_gap),
+                    _ => Err(gap.to_lost_outcome().into()),
+                }
+            }
             result => result.map(Some),
         }
     }

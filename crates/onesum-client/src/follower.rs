@@ -4,7 +4,7 @@ use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerifiedOutcome};
 
 use crate::result::get_abort_reason;
-use crate::{Client, ClientError, RequestError, RoundResult, Wait};
+use crate::{Client, ClientError, Gap, RequestError, RoundResult, Wait};
 
 /// Yields each round once, in order, and checks each outcome's link to the one before it.
 ///
@@ -55,6 +55,10 @@ impl OutcomeFollower {
                     let error = RequestError::Problem(problem);
                     return Err(error.disprove_denial(self.next_round).into());
                 }
+                Err(ClientError::RoundInGap(gap)) => {
+                    self.skip_gap(&gap);
+                    return Err(ClientError::RoundInGap(gap));
+                }
                 sum => Some(sum?),
             },
             Some(_) => None,
@@ -69,10 +73,15 @@ impl OutcomeFollower {
         })
     }
 
+    /// Continues after `gap`. The files of an outcome that came from a cache can fail with one.
+    pub fn skip_gap(&mut self, gap: &Gap) {
+        self.next_round = gap.next_round;
+    }
+
     async fn peek_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
         let result = self.fetch_linked_outcome(wait).await;
         if let Err(ClientError::RoundInGap(gap)) = &result {
-            self.next_round = gap.next_round;
+            self.skip_gap(gap);
         }
         result
     }

@@ -340,6 +340,16 @@ fn one_aggregator_with_the_certificate_outweighs_a_cache_and_all_others() {
 }
 
 #[test]
+fn a_cached_outcome_of_a_lost_round_ends_its_download() {
+    let app = App::create();
+    let mut service = Service::new(&app.fixture, ROUND, &[build_first_outcome(&app.fixture)]);
+    service.encoded_chain = (app.fixture.recover(None, 1).trust.task.to_chain()).to_bytes();
+    service.refusals = vec![([String::new(), "/members".into()], ErrorCode::RoundInGap)];
+    let step = app.launch().download_result(1, true).unwrap();
+    assert_error!(service.run_transfer(&app, step), ResultExpired, "has lost");
+}
+
+#[test]
 fn a_certificate_that_returns_replaces_a_stored_gap() {
     let app = App::create();
     let mut service = recover_with_certificates_in_gap(&app.fixture);

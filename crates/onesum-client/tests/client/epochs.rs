@@ -54,6 +54,43 @@ pub fn expect_request_error<T>(result: Result<T, ClientError>) -> RequestError {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cached_outcome_of_a_lost_round_gives_its_gap() {
+    for uncached_paths in [&["/sum", "/members"][..], &["/1/outcome"]] {
+        let mock = Mock::new(PUBLISHED_DIMENSION);
+        mock.publish_results();
+        let recovered = mock.recover(0, 1);
+        // Only the cache, which is node9, has kept the outcomes.
+        let aggregator_paths = ["node0 /outcome", "node1 /outcome", "node2 /outcome"];
+        assert_eq!(aggregator_paths.len(), NODE_COUNT);
+        for pattern in uncached_paths.iter().chain(&aggregator_paths) {
+            recovered.inject_always(pattern, Fault::Reject(ErrorCode::RoundInGap, None));
+        }
+        let (client, round) = (recovered.build_cached_client(), RoundNumber(2));
+        let (expected, wait) = ((2, FIRST_ROUND), Wait::NonBlocking);
+        assert_eq!(
+            expect_gap(client.audit_round(round, None, wait).await),
+            expected
+        );
+        assert_eq!(
+            expect_gap(client.fetch_result(round, None, wait).await),
+            expected
+        );
+        assert_eq!(
+            expect_gap(client.check_round(round, None, wait).await),
+            expected
+        );
+        let mut follower = client.follow_outcomes(round);
+        assert_eq!(expect_gap(follower.fetch_next_result(wait).await), expected);
+        assert_eq!(follower.next_round().0, FIRST_ROUND);
+
+        // A device has seen the certificate, so the round does not count as aborted.
+        let client = client.with_device(recovered.build_device());
+        let error = client.check_round(round, None, wait).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::OutcomeLost), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_yields_the_certificates_in_a_gap_and_skips_the_rest() {
     let mock = Mock::new(1);
     (0..3).for_each(|_| _ = mock.abort_round());

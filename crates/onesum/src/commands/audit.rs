@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use onesum_client::Wait;
+use onesum_client::{ClientError, Wait};
 
 use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
 use super::commitment_arguments::{CommitmentArguments, explain_audit_error};
@@ -54,6 +54,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let round = outcome.outcome().round();
             let audit = || client.audit_outcome(&outcome, None);
             let audit = skip_expired(client.retry_if_waiting(arguments.wait, audit).await);
+            if let Err(ClientError::RoundInGap(gap)) = &audit {
+                follower.skip_gap(gap);
+                display.suspend(|| print_gap(gap, arguments.json))?;
+                continue;
+            }
             let audit = audit.map_err(|error| explain_audit_error(error, &arguments.fraud));
             let summary = match audit.with_context(|| format!("round {round}"))? {
                 Some((result, _)) => {

@@ -84,8 +84,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             result => {
                 let (outcome, has_waited) = result?;
                 let download = || client.download_bundle(&outcome);
-                let bundle = (client.retry_if_waiting(has_waited, download).await)
-                    .map_err(|error| explain_audit_error(error, &arguments.fraud))?;
+                let bundle = match client.retry_if_waiting(has_waited, download).await {
+                    Err(ClientError::RoundInGap(gap)) => return Ok(Err(gap)),
+                    result => {
+                        result.map_err(|error| explain_audit_error(error, &arguments.fraud))?
+                    }
+                };
                 let schema = match mean_writer.needs_schema() {
                     true => client.fetch_schema(outcome.round().task()).await?,
                     false => None,
