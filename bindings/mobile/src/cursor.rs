@@ -135,10 +135,10 @@ pub(crate) struct Cursor {
     /// The requests for evidence about earlier attempts.
     #[serde(default, alias = "refused_outcome_request_count")]
     pub(crate) evidence_request_count: usize,
-    /// The indexes of the enrolment URLs that have given a final refusal or an invalid reply.
+    /// The indexes of the enrolment URLs that have given a credential, a final refusal or an invalid reply.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     excluded_enrolment_indexes: Vec<usize>,
-    /// The latest such reply with status 403.
+    /// The latest such reply that had status 403, or the credential of a retired key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     enrolment_refusal: Option<String>,
     /// The wait before the request.
@@ -270,19 +270,39 @@ impl Cursor {
         if error.is_retryable() {
             return self.record_failure(error, retry_after);
         }
-        if let RequestError::Problem(problem) = &error
-            && problem.status == 403
+        if matches!(&error, RequestError::Problem(problem) if problem.status == 403)
+            || error == RequestError::RetiredIssuer
         {
-            self.enrolment_refusal = Some(problem.to_string());
+            self.enrolment_refusal = Some(error.to_string());
         }
-        let failed_index = self.select_enrolment_index(url_count);
-        self.excluded_enrolment_indexes.extend(failed_index);
+        self.exclude_enrolment_url(url_count);
         match self.select_enrolment_index(url_count) {
             Some(_) => Ok(()),
             None => Err((self.enrolment_refusal.take()).map_or_else(
                 || ClientError::from(error).into(),
                 OnesumError::InvalidCredential,
             )),
+        }
+    }
+
+    /// Excludes the current one of `url_count` enrolment URLs.
+    pub(crate) fn exclude_enrolment_url(&mut self, url_count: usize) {
+        let url_index = self.select_enrolment_index(url_count);
+        self.excluded_enrolment_indexes.extend(url_index);
+    }
+
+    /// Whether an enrolment has excluded some of its `url_count` URLs, but not all.
+    pub(crate) fn can_continue_enrolment(&self, url_count: usize) -> bool {
+        !self.excluded_enrolment_indexes.is_empty()
+            && self.select_enrolment_index(url_count).is_some()
+    }
+
+    /// Returns a new cursor for `operation`, which keeps the excluded enrolment URLs.
+    pub(crate) fn switch_operation(self, operation: Operation) -> Self {
+        Self {
+            excluded_enrolment_indexes: self.excluded_enrolment_indexes,
+            enrolment_refusal: self.enrolment_refusal,
+            ..Self::new(self.task_digest, operation, self.url_index, self.limits)
         }
     }
 

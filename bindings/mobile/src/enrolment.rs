@@ -84,10 +84,14 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
-        let exchange = EnrolmentExchange::prepare(&self.witnesses.0, &self.file_trust, None)?;
+        let exchange = EnrolmentExchange::prepare(&self.witnesses.0, &self.load_trust()?, None)?;
         match reply.and_then(|(status, body)| exchange.parse_reply(status, &body)) {
             Ok(credential) => {
-                self.offer_credential(self.create_cursor(Operation::InstallCredential), credential)
+                cursor.exclude_enrolment_url(self.enrolment_urls.len());
+                self.offer_credential(
+                    cursor.switch_operation(Operation::InstallCredential),
+                    credential,
+                )
             }
             Err(error) => {
                 cursor.record_enrolment_error(error, retry_after, self.enrolment_urls.len())?;
@@ -116,6 +120,10 @@ impl Participant {
             return Ok(Step::Enrolled);
         }
         if cursor.has_fetched_epochs {
+            // The server may have missed the retirement of its key.
+            if cursor.can_continue_enrolment(self.enrolment_urls.len()) {
+                return self.request_credential(&cursor.switch_operation(Operation::Enroll));
+            }
             return Err(ClientError::ForeignCredential.into());
         }
         (self.store).write_task_file(CREDENTIAL_FILE, &credential.to_bytes())?;

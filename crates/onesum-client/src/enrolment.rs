@@ -1,9 +1,10 @@
 //! Gets a device's credential from an enrolment server, for a key that never leaves the device.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use onesum_protocol::api::decode_base64;
-use onesum_protocol::{Credential, EnrolmentReply, EnrolmentRequest, PublicKey, Trust};
+use onesum_protocol::{Credential, EnrolmentReply, EnrolmentRequest, PublicKey, Task, Trust};
 
 use crate::reply::parse_json;
 use crate::{DeviceError, DeviceFile, RequestError, check_status};
@@ -12,6 +13,7 @@ use crate::{DeviceError, DeviceFile, RequestError, check_status};
 pub struct EnrolmentExchange {
     body: Vec<u8>,
     device_key: PublicKey,
+    task: Task,
 }
 
 impl EnrolmentExchange {
@@ -22,6 +24,7 @@ impl EnrolmentExchange {
         Ok(Self {
             body: serde_json::to_vec(&request).expect("strings always serialize"),
             device_key: key.public_key(),
+            task: trust.task.clone(),
         })
     }
 
@@ -30,14 +33,29 @@ impl EnrolmentExchange {
         &self.body
     }
 
-    /// Returns the credential in the server's reply, for [`DeviceFile::install_credential`].
+    /// Returns the credential in the server's reply, for [`DeviceFile::install_credential`]. It refuses one whose
+    /// issuer the chain of `trust` has retired. An unknown issuer may be of a later link.
     pub fn parse_reply(&self, status: u16, body: &[u8]) -> Result<Credential, RequestError> {
         let reply: EnrolmentReply = parse_json(check_status(status, body)?)?;
         let credential: Credential = decode_base64(&reply.credential)?;
         if credential.enrolment.device_key != self.device_key {
             return Err(RequestError::MisaddressedCredential);
         }
+        if self.is_issuer_retired(&credential) {
+            return Err(RequestError::RetiredIssuer);
+        }
         Ok(credential)
+    }
+
+    fn is_issuer_retired(&self, credential: &Credential) -> bool {
+        let mut keys = BTreeSet::new();
+        for signed in self.task.links() {
+            let roster = &signed.link.proposal.roster;
+            keys.extend(roster.delegated_enrolment_keys.iter().map(|one| one.key.0));
+            keys.extend(roster.enrolment_keys.iter().map(|key| key.0));
+        }
+        !self.task.accepts_credential(credential)
+            && (keys.into_iter()).any(|key| credential.is_issued_by(PublicKey(key)))
     }
 }
 

@@ -274,6 +274,10 @@ pub enum RequestError {
     MisaddressedReceipt,
     #[error("the credential is for another key than the device's")]
     MisaddressedCredential,
+    #[error(
+        "the server has issued the credential with a key that the owners have retired; its host needs an update"
+    )]
+    RetiredIssuer,
     #[error("the download does not have the expected digest")]
     DigestMismatch,
     #[error(transparent)]

@@ -239,6 +239,41 @@ fn an_enrolment_ends_only_after_every_url_has_refused_it() {
 }
 
 #[test]
+fn an_enrolment_asks_another_url_after_a_credential_of_a_foreign_or_retired_key() {
+    let mut app = App::create_unenrolled();
+    app.config.enrolment_urls = vec!["https://a.invalid".into(), "https://b.invalid".into()];
+    let public_key = app.launch().get_public_key().unwrap().parse().unwrap();
+    let issue_credential = |key: &SigningKey| {
+        let credential = Credential::issue(key, public_key);
+        let reply = EnrolmentReply {
+            credential: encode_base64(&credential),
+            device_id: credential.enrolment.device_id,
+            expires_at: Default::default(),
+        };
+        build_reply(200, serde_json::to_vec(&reply).unwrap())
+    };
+    let rotated =
+        (app.fixture).change_roster(None, |next| next.enrolment_key = SigningKey::generate());
+    let first = expect_request(app.launch().enroll(None));
+    let lookup = expect_request(app.reply(&first, issue_credential(&SigningKey::generate())));
+    let chain = rotated.trust.task.to_chain().to_bytes();
+    let after_foreign_key = expect_request(app.reply(&lookup, build_reply(200, chain)));
+    let after_retired_key =
+        expect_request(app.reply(&first, issue_credential(&app.fixture.enrolment_key)));
+    for second in [after_foreign_key, after_retired_key] {
+        assert!(
+            second.method == "PUT" && second.url != first.url,
+            "{}",
+            second.url
+        );
+        let step = app.reply(&second, issue_credential(&app.fixture.enrolment_key));
+        assert_error!(step, InvalidCredential, "retired");
+        let step = app.reply(&second, issue_credential(&rotated.enrolment_key));
+        assert!(matches!(step, Ok(Step::Enrolled)));
+    }
+}
+
+#[test]
 fn a_credential_of_a_later_enrolment_key_is_installed_without_another_call() {
     let mut app = App::create_unenrolled();
     assert_error!(app.launch().enroll(None), InvalidConfig, "enrolmentUrls");
