@@ -6,7 +6,7 @@
 
 **Cause.** The report subtracted round numbers.
 
-**Fix.** It uses `Task::count_rounds_before`, as a device does.
+**Fix.** It counts only [the rounds that the lineage has recorded](privacy-report-gives-separation-0.md).
 
 **Cost.** None.
 

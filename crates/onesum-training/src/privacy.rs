@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use onesum_client::read_trust_file;
-use onesum_protocol::{DeviceId, MemberSet, RoundNumber, Task, Trust, Verdict, VerifiedOutcome};
+use onesum_protocol::{DeviceId, MemberSet, RoundNumber, Trust, Verdict, VerifiedOutcome};
 use onesum_tensors::{Guarantee, Schema};
 
 use crate::LineageError;
@@ -27,7 +27,7 @@ pub struct RunPrivacy {
     pub device_count: u64,
     /// The most lists that have one device.
     pub max_rounds_per_device: u32,
-    /// The least difference between the numbers of two rounds of one device, without the rounds in gaps.
+    /// The least difference between the numbers of two rounds of one device, without the rounds of `gap` steps.
     pub min_separation: Option<u64>,
     /// The rounds that may have a sum, and have no member list in the archive. They include those that the trainer
     /// has given a model, and has not recorded.
@@ -39,7 +39,7 @@ pub struct RunPrivacy {
 struct Participation {
     zcdp: f64,
     round_count: u32,
-    /// The number of rounds before the device's last one.
+    /// The number of recorded rounds up to the device's last one.
     last_position: u64,
 }
 
@@ -69,6 +69,9 @@ pub fn compute_run_privacy(
     let mut next_round = None;
     for step in &manifest.steps {
         next_round = step.event.get_next_round().or(next_round);
+        if let Event::Sum { .. } | Event::Abort { .. } | Event::Skip { .. } = step.event {
+            accountant.recorded_round_count += 1;
+        }
         match step.event {
             Event::Reshape(digests) => {
                 let schema = archive.read_later_schema(digests.schema_digest)?;
@@ -81,15 +84,10 @@ pub fn compute_run_privacy(
                         Some(digest) => compute_cost(&archive.find_schema(digest)?)?,
                         None => max_cost,
                     };
-                    accountant.add_round(
-                        &trust.task,
-                        round,
-                        cost,
-                        read_members(&archive, &outcome)?,
-                    );
+                    accountant.add_round(round, cost, read_members(&archive, &outcome)?);
                 }
             }
-            Event::Skip { round, .. } => accountant.add_round(&trust.task, round, max_cost, None),
+            Event::Skip { round, .. } => accountant.add_round(round, max_cost, None),
             Event::Gap { round, .. } => accountant.gap_rounds.push(round),
             Event::SimulatedSum { .. } => return Err(LineageError::Simulated),
             Event::Configuration { .. } | Event::Publication { .. } | Event::Start { .. } => {}
@@ -97,7 +95,7 @@ pub fn compute_run_privacy(
     }
     if let Some((first, last)) = next_round.zip(last_published_round) {
         for round in (first.0..=last.0).take(MAX_UNRECORDED_ROUND_COUNT) {
-            accountant.add_round(&trust.task, RoundNumber(round), max_cost, None);
+            accountant.add_round(RoundNumber(round), max_cost, None);
         }
     }
     Ok(accountant.into_report())
@@ -133,6 +131,8 @@ fn read_members(
 struct Accountant {
     devices: HashMap<DeviceId, Participation>,
     round_count: u64,
+    /// The rounds that have a step of their own. A recovery's gap can include some, if its backup lacked them.
+    recorded_round_count: u64,
     min_separation: Option<u64>,
     unlisted_rounds: Vec<RoundNumber>,
     unlisted_zcdp: f64,
@@ -140,20 +140,14 @@ struct Accountant {
 }
 
 impl Accountant {
-    fn add_round(
-        &mut self,
-        task: &Task,
-        round: RoundNumber,
-        zcdp: f64,
-        members: Option<Vec<DeviceId>>,
-    ) {
+    fn add_round(&mut self, round: RoundNumber, zcdp: f64, members: Option<Vec<DeviceId>>) {
         let Some(members) = members else {
             self.unlisted_rounds.push(round);
             self.unlisted_zcdp += zcdp;
             return;
         };
         self.round_count += 1;
-        let position = task.count_rounds_before(round);
+        let position = self.recorded_round_count;
         for device_id in members {
             let device = self.devices.entry(device_id).or_insert(Participation {
                 zcdp: 0.0,

@@ -22,22 +22,35 @@ fn a_round_that_has_a_model_and_no_step_is_unlisted() {
     assert_eq!(report.unlisted_rounds, [1, 2, 3, 4].map(RoundNumber));
 }
 
+fn train_listed_round(run: &mut Run) {
+    let (outcome, sum) = run.publish_round(&run.training.model().clone());
+    let name = format!("rounds/{}.members", outcome.round());
+    fs::write(run.directory.path().join(name), &run.last_member_list).unwrap();
+    run.record_outcome(outcome, Some(&sum)).unwrap();
+}
+
 #[test]
 fn a_gap_adds_no_separation() {
     let mut run = Run::new(ADAM);
-    let train_listed_round = |run: &mut Run| {
-        let (outcome, sum) = run.publish_round(&run.training.model().clone());
-        let path = run
-            .directory
-            .path()
-            .join(format!("rounds/{}.members", outcome.round()));
-        fs::write(path, &run.last_member_list).unwrap();
-        run.record_outcome(outcome, Some(&sum)).unwrap();
-    };
     train_listed_round(&mut run);
     run.record_recovery();
     run.abort_round();
     train_listed_round(&mut run);
     let report = compute_run_privacy(run.directory.path(), None, 0.0).unwrap();
     assert_eq!((report.round_count, report.min_separation), (2, Some(2)));
+}
+
+#[test]
+fn recorded_rounds_that_a_recovery_lacks_keep_their_separation() {
+    let mut run = Run::new(ADAM);
+    train_listed_round(&mut run);
+    (0..2).for_each(|_| run.abort_round());
+    train_listed_round(&mut run);
+    // The recovery's backup has no outcome.
+    run.last_outcome = None;
+    run.record_recovery();
+    (0..3).for_each(|_| run.abort_round());
+    train_listed_round(&mut run);
+    let report = compute_run_privacy(run.directory.path(), None, 0.0).unwrap();
+    assert_eq!((report.round_count, report.min_separation), (3, Some(3)));
 }
