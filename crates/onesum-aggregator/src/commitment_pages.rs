@@ -33,7 +33,7 @@ impl PageStore {
         member_count: u32,
     ) -> Result<()> {
         let stored = (self.blobs)
-            .list(&build_round_directory(COMMITMENTS, round.number()))
+            .read_listing(&build_round_directory(COMMITMENTS, round.number()))
             .await?;
         for (member_indexes, index) in round
             .list_commitment_pages(member_count)
@@ -41,8 +41,16 @@ impl PageStore {
             .zip(0..)
         {
             let directory = build_commitment_directory(round.number(), index);
-            if stored.iter().any(|name| name.directory == directory) {
-                continue;
+            if let Some(name) = stored.names.iter().find(|name| name.directory == directory) {
+                if !stored.underreplicated_names.contains(name) {
+                    continue;
+                }
+                // An earlier put has reached too few stores. Its copy spares the read of the batch files.
+                if let Ok(page) = self.blobs.get(name).await {
+                    self.blobs.put(&directory, page).await?;
+                    record_progress();
+                    continue;
+                }
             }
             let Some(page) = self.build_page(round, log, member_indexes).await? else {
                 tracing::warn!(round = %round.number(), page_index = index, "the batch files lack commitments, so audits cannot add those of this round");

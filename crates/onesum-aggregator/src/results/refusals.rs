@@ -55,6 +55,7 @@ impl RefusalReader {
         let Listing {
             mut names,
             is_complete,
+            ..
         } = self.blobs.read_listing(&directory).await?;
         let has_result = names.iter().any(|name| name.directory == directory);
         if !(is_complete || has_result) {

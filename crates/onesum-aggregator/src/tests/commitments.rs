@@ -2,6 +2,7 @@
 
 use onesum_protocol::api::{ErrorCode, build_commitments_path, build_outcome_path};
 use onesum_protocol::{COMMITMENTS_HEADER, Document, RoundNumber, compute_commitment_expiry};
+use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
 
@@ -114,6 +115,28 @@ async fn the_operator_s_abort_publishes_a_round_whose_batch_files_alone_are_unre
     cluster.abort_round(1).await.unwrap();
     cluster.assert_published(&node, &phones).await;
     assert_eq!(cluster.count_blobs("commitments/1/1").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_on_one_store_reaches_a_majority_before_the_outcome() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let count_copies = async || cluster.count_blobs("commitments/1/0").await;
+    wait_until_async("every store has the first page", async || {
+        count_copies().await == cluster.stores.len()
+    })
+    .await;
+    crash(node).await;
+    // The leader could have crashed after this one copy.
+    for store in &cluster.stores[1..] {
+        let names = store.list("commitments/1/0").await.unwrap();
+        store.delete(&names[0]).await.unwrap();
+    }
+    cluster.close_round().await;
+    let node = cluster.start_node().await;
+    cluster.assert_published(&node, &phones).await;
+    assert!(count_copies().await >= 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 //! Invariant: a put returns only once its blob is durable on a majority, in two zones if the archive
 //! spans two. A get returns only content that matches its digest.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -44,6 +44,8 @@ pub struct Listing {
     /// Whether every store of the archive answered. Otherwise a blob that has lost copies may exist
     /// although `names` lacks it.
     pub is_complete: bool,
+    /// Those of `names` that fewer stores have listed than a put needs. Their put may have failed.
+    pub underreplicated_names: Vec<BlobName>,
 }
 
 impl BlobStore {
@@ -198,11 +200,20 @@ impl BlobStore {
             false => listings.wait_for_remaining().await,
         }
         let is_complete = listings.successes.len() == stores.archive.len();
-        let names = listings.successes.into_iter().flat_map(|(_, names)| names);
-        let names: BTreeSet<_> = names.filter(|name| !is_internal_blob(name)).collect();
+        let mut holder_zones = BTreeMap::<_, Vec<_>>::new();
+        for (client, names) in &mut listings.successes {
+            for name in names.drain(..).filter(|name| !is_internal_blob(name)) {
+                holder_zones.entry(name).or_default().push(&client.zone);
+            }
+        }
+        let underreplicated_names = (holder_zones.iter())
+            .filter(|(_, zones)| !stores.archive_requirement.is_met(zones))
+            .map(|(name, _)| name.clone())
+            .collect();
         Ok(Listing {
-            names: names.into_iter().collect(),
+            names: holder_zones.into_keys().collect(),
             is_complete,
+            underreplicated_names,
         })
     }
 
