@@ -61,7 +61,7 @@ pub enum AdminError {
         replica_count: u8,
     },
     #[error(
-        "no replica has a ledger mark, and {id} may hold the only copy of a later cluster map or of the replicas' state, but does not answer ({reason}); start it, or declare it lost with --without-store {id}"
+        "too few replicas have kept their ledger mark, and {id} may hold the only copy of a later cluster map or of the replicas' state, but does not answer ({reason}); start it, or declare it lost with --without-store {id}"
     )]
     StoreUnasked { id: StoreId, reason: String },
     #[error("cannot use the storage plan {path}: {reason}")]

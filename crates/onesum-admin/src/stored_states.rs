@@ -16,7 +16,7 @@ pub(crate) type LocalOpener<'a> = &'a (dyn Fn(&StoreAddress) -> Option<Arc<dyn V
 
 impl Admin {
     /// Returns the states on each store of the archive. A single store may have the only one, so unless a replica
-    /// outside `absent_indexes` has a state, each store outside `lost_ids` must answer.
+    /// outside `absent_indexes` must have the latest state, each store outside `lost_ids` must answer.
     ///
     /// `later_map` is the result of [`Self::find_later_map`], whose other parameters this call shares.
     pub async fn read_stored_states(
@@ -27,7 +27,8 @@ impl Admin {
         open_local: LocalOpener<'_>,
         later_map: Option<&ClusterMap>,
     ) -> Result<Vec<CertifiedState>> {
-        let has_state = inspection.has_state(absent_indexes);
+        let has_state =
+            inspection.has_state(absent_indexes) && inspection.has_latest_state(absent_indexes);
         let head = self.read_head().await?;
         let (map, anchor) = (
             later_map.unwrap_or(&head.map.value),

@@ -135,7 +135,7 @@ impl Admin {
     }
 
     /// Returns the map that a recovery must continue, if the ledger has lost a change of its own. Unless a
-    /// replica outside `absent_indexes` has a ledger mark, only the stores can show that, and a single one
+    /// replica outside `absent_indexes` must have the latest ledger mark, only the stores can show that, and a single one
     /// may hold the change. So each store outside `lost_ids` must answer.
     ///
     /// `open_local` returns the disk of a store server, which then need not run.
@@ -149,7 +149,7 @@ impl Admin {
         let has_mark = (inspection.list_records())
             .filter(|(index, _)| !absent_indexes.contains(index))
             .any(|(_, records)| records.is_member && records.ledger_mark.is_some());
-        if has_mark {
+        if has_mark && inspection.has_latest_state(absent_indexes) {
             return Ok(None);
         }
         let own = &self.read_map().await?;

@@ -31,7 +31,7 @@ pub async fn record_outcome(deployment: &Deployment) {
         .unwrap();
 }
 
-fn lose_replicas(deployment: &Deployment) {
+pub fn lose_replicas(deployment: &Deployment) {
     let replicas = &deployment.enclave.replicas;
     replicas.iter().for_each(|replica| replica.stop());
     replicas.iter().for_each(|replica| replica.wipe());
@@ -95,6 +95,53 @@ async fn a_recovery_without_a_mark_needs_each_store_that_is_not_declared_lost() 
     assert_eq!(find_retention(&[StoreId(2)]).await.unwrap(), None);
     outage.release().await;
     assert_eq!(find_retention(&[]).await.unwrap(), Some(1_000));
+}
+
+/// Replica 0 misses a change of the map, and is the only one that keeps its disk.
+async fn start_with_stale_survivor() -> Deployment {
+    let deployment = Deployment::start().await;
+    let (snapshot, replicas) = (
+        deployment.ledger.create_snapshot(),
+        &deployment.enclave.replicas,
+    );
+    replicas[0].stop();
+    let (admin, change) = (
+        deployment.connect(),
+        ConfigurationChange {
+            retained_rounds: Some(1_000),
+            ..Default::default()
+        },
+    );
+    (admin.verify_ledger().await.unwrap().configure(change).await).unwrap();
+    replicas[1..].iter().for_each(|replica| replica.stop());
+    replicas[1..].iter().for_each(|replica| replica.wipe());
+    replicas[0].restart();
+    deployment.ledger.restore_snapshot(&snapshot);
+    deployment
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_replica_hides_no_later_map_from_a_recovery() {
+    let deployment = start_with_stale_survivor().await;
+    assert_eq!(deployment.recover().await.task.retained_rounds, 1_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_replica_excuses_no_store_that_may_have_a_later_state() {
+    let (deployment, faults) = (start_with_stale_survivor().await, FaultInjector::new());
+    let _outage = faults.inject_always(Fault::FailBefore, |_| true);
+    let volume = faults.wrap_volume(std::sync::Arc::new(deployment.get_disk(2)));
+    let open_local = |address: &_| (*address == build_address(2)).then(|| volume.clone());
+    let admin = deployment.connect();
+    let inspection = admin.inspect_replicas().await.unwrap();
+    let read_states =
+        |lost_ids| admin.read_stored_states(&inspection, &[], lost_ids, &open_local, None);
+    let result = read_states(&[]).await;
+    assert!(
+        matches!(result, Err(AdminError::StoreUnasked { id: StoreId(2), .. })),
+        "{result:?}"
+    );
+    read_states(&[StoreId(2)]).await.unwrap();
 }
 
 async fn add_measurement(deployment: &Deployment) -> Trust {

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Declare this replica lost, and recover without it; repeat it for two of six replicas
     #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..6))]
     without_replica: Vec<u8>,
-    /// Declare this store lost; otherwise each must answer if no replica has kept its state
+    /// Declare this store lost; otherwise each must answer if too few replicas have kept their state
     #[arg(long, value_name = "NAME")]
     without_store: Vec<onesum_storage::StoreId>,
     /// A delegate's public key, and a copy of the directory FILE.history beside its key file; repeat it for each delegate
