@@ -13,13 +13,14 @@ use onesum_admin::{
     ResultRetention,
 };
 use onesum_enclave::message::{Call, Request};
-use onesum_protocol::{DeviceId, Document};
+use onesum_protocol::{DeviceId, Digest, Document, Hashable, Policy};
 use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_storage::{Backend, ClusterId, ClusterMap, LedgerId, StoreId};
 use tokio::sync::Notify;
 
 use crate::harness::*;
+use crate::recovery::lose_replicas;
 
 const DEVICE_ID: DeviceId = DeviceId([7; 16]);
 
@@ -266,6 +267,48 @@ async fn the_steps_of_a_recovery_are_repeatable() {
     check_every_crash(prepare, recover, check).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_roster_change_and_a_policy_are_repeatable_and_survive_a_recovery() {
+    const MEASUREMENT: Digest = Digest([7; 32]);
+    const SERIAL_NUMBER: [u8; 20] = [9; 20];
+    let replicas = std::sync::Mutex::new(Vec::new());
+    let prepare = async || {
+        let deployment = Deployment::start().await;
+        *replicas.lock().unwrap() = deployment.enclave.replicas.clone();
+        deployment
+    };
+    let [first, second, _] = &Deployment::new().enclave.fixture.owner_keys;
+    let change = async |admin: &Admin| {
+        let ledger = admin.verify_ledger().await?;
+        let signing = ledger.sign_roster_change([first, second], |roster| {
+            roster.measurements.retain(|held| *held != MEASUREMENT);
+            roster.measurements.push(MEASUREMENT);
+        });
+        if let Some(request) = signing.await? {
+            let digest = request.to_proposal().digest();
+            (replicas.lock().unwrap().iter()).for_each(|replica| replica.permit_link(digest));
+            ledger.begin_roster_change(&request).await?;
+            admin.complete_link().await?;
+        }
+        let ledger = admin.verify_ledger().await?;
+        let revoke = |policy: &mut Policy| policy.revoked_certificates = vec![SERIAL_NUMBER];
+        ledger.change_policy([first, second], revoke).await
+    };
+    let check = async |deployment: &Deployment, _| {
+        lose_replicas(deployment);
+        deployment.recover().await;
+        let trust = deployment.connect().read_trust().await.unwrap();
+        // These are the genesis, one roster change and the recovery.
+        assert_eq!(trust.task.links().len(), 3);
+        assert!((trust.task.roster().unwrap().measurements).contains(&MEASUREMENT));
+        assert_eq!(
+            trust.policy().unwrap().revoked_certificates,
+            [SERIAL_NUMBER]
+        );
+    };
+    check_every_crash(prepare, change, check).await;
+}
+
 fn build_retention_change() -> ConfigurationChange {
     ConfigurationChange {
         retained_rounds: Some(500),
@@ -441,10 +484,11 @@ struct CrashingLink(Arc<dyn ReplicaLink>, Arc<Crash>);
 impl ReplicaLink for CrashingLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
         let call = Call::from_bytes(&request).unwrap();
-        let is_write = matches!(
-            call.request,
-            Request::SwapLedgerMark { .. } | Request::Log(onesum_log::Request::SignLink(_))
-        );
+        let is_write = match call.request {
+            Request::Log(onesum_log::Request::GetState) => false,
+            Request::SwapLedgerMark { .. } | Request::Log(_) => true,
+            _ => false,
+        };
         if is_write && !self.1.begin_call() {
             return pending().await;
         }

@@ -38,4 +38,9 @@ async fn revocations_fit_beside_the_most_delegates_and_many_retired_receipt_keys
     let trust = ledger.change_policy(owner_keys, revoke).await.unwrap();
     assert_eq!(trust.list_receipt_keys(RoundNumber(1))[1..], keys);
     assert_eq!(trust.list_receipt_keys(RoundNumber(2)), keys[9..]);
+
+    let revoke = |policy: &mut Policy| policy.revoked_certificates = vec![[7; 20]; 900];
+    let error = ledger.change_policy(owner_keys, revoke).await.unwrap_err();
+    assert!(error.to_string().contains("the limit is 32768"), "{error}");
+    assert_eq!(admin.read_trust().await.unwrap().policy(), trust.policy());
 }
