@@ -9,6 +9,6 @@
 **Fix.** It also expects each page that an audit requires: those of a published round, until they expire, unless a link excuses the round. The finalizer stores them before the outcome, so an open round raises no alarm.
 `repair` and `remove-store` share that check, and `--accept-lost-results` covers the pages too.
 
-**What remains.** `backup` and `restore` have their own check, which does not report a page that no store lists.
+`backup` [had the same gap](backup-misses-lost-commitments.md).
 
 **Test.** `test_repair_reports_a_lost_page_of_commitments`.

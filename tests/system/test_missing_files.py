@@ -7,7 +7,7 @@ import numpy as np
 import onesum
 import pytest
 
-from deployment import BINARY, DIMENSION, STORE_NAMES, PromiseViolation, empty_directory, wait_until
+from deployment import BINARY, DIMENSION, STORE_NAMES, empty_directory, wait_until
 from task_history import HistoryDeployment
 
 SCHEMA = onesum.Schema(
@@ -344,19 +344,42 @@ def test_a_backup_that_cannot_copy_still_prunes_every_task(start_deployment):
     deployment.run_admin("restore", deployment.backup)
 
 
-@pytest.mark.known_issue(
-    "`backup` succeeds although every store has lost a page of a round's commitments. `audit_round` then fails for that round, also after a restore, until its commitments expire.",
-    "Run `onesum repair`, which reports the loss. Use `fetch_result`, or `--without-commitments` on the command line.",
-)
-def test_backup_reports_a_lost_page_of_commitments(create_deployment, has_trigger):
-    deployment = create_deployment().start_service()
+def test_backup_reports_a_lost_page_of_commitments_until_it_expires(create_deployment):
+    deployment = create_deployment(deployment_type=SchemaDeployment).start_service()
     deployment.publish_round()
+    assert "lost" not in deployment.run_admin("backup", deployment.root / "complete-backup")
     deployment.stop_nodes("aggregator")
-    for disk in deployment.list_disks() * has_trigger:
+    for disk in deployment.list_disks():
         shutil.rmtree(disk / "commitments/1/1", ignore_errors=True)
+
+    # A store that does not answer may have the page.
+    disk = deployment.list_disks()[0]
+    moved_disk = disk.rename(deployment.root / "moved-disk")
+    deployment.expect_refusal(["backup", deployment.backup], "rounds 1 to 1 are intact in neither")
+    moved_disk.rename(disk)
+    loss = "lost from every store, and not in the backup: files of rounds 1 to 1"
+    assert loss in deployment.run_admin("backup", deployment.backup)
+    for pattern in "commitments/1/0/*", "results/1/*":
+        assert any(deployment.backup.rglob(pattern))
+    assert "lost" not in deployment.run_admin("backup", deployment.root / "complete-backup")
+
+    deployment.start_service()
+    deployment.finish_rounds("default", 20)
+    assert "lost" not in deployment.run_admin("backup", deployment.backup)
+
+
+def test_a_backup_that_fails_after_pruning_commitments_still_restores(create_deployment):
+    deployment = create_deployment(deployment_type=SchemaDeployment).start_service()
+    deployment.publish_round()
     deployment.run_admin("backup", deployment.backup)
-    if not any(deployment.backup.rglob("commitments/1/1/*")):
-        raise PromiseViolation("the backup succeeded without page 1")
+    deployment.finish_rounds("default", 20)
+    # This file fails the first write, as a full disk does.
+    blocking_path = deployment.backup / "blobs/outcomes/0/21"
+    blocking_path.touch()
+    deployment.expect_refusal(["backup", deployment.backup, "--prune"])
+    blocking_path.unlink()
+    assert not any(deployment.backup.glob("blobs/commitments/1/*/*"))
+    deployment.run_admin("restore", deployment.backup)
 
 
 def test_repair_reports_a_lost_page_of_commitments(create_deployment):

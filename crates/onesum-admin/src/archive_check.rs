@@ -213,22 +213,30 @@ impl VerifiedLedger<'_> {
             }
         }
         let directories = BTreeSet::from_iter(names.iter().map(|name| name.directory.as_str()));
-        let has_pages = |certificate: &Certificate<Outcome>| {
-            compute_commitment_expiry(certificate.statement.round()) < latest_pending_round
-                || (list_required_pages(certificate, task).iter())
-                    .all(|directory| directories.contains(directory.as_str()))
-        };
         let has_files = |certificate: &&Certificate<Outcome>| {
             let outcome = &certificate.statement;
             retention.is_expired(outcome.round())
                 || (list_result_names(outcome).all(|name| names.contains(&name))
-                    && has_pages(certificate))
+                    && has_required_pages(&directories, certificate, task, latest_pending_round))
         };
         let certificates = certificates.iter().filter(|one| one.belongs_to(task));
         complete.extend((certificates.filter(has_files)).map(|one| one.statement.round()));
         let finished = (1..).map_while(|age| task.count_back(pending_round, age));
         Ok(finished.filter(|round| !complete.contains(round)).collect())
     }
+}
+
+/// Whether `directories` has each page of commitments that an audit of `certificate` needs while `pending_round`
+/// is the first round without an outcome.
+pub(crate) fn has_required_pages(
+    directories: &BTreeSet<&str>,
+    certificate: &Certificate<Outcome>,
+    task: &Task,
+    pending_round: RoundNumber,
+) -> bool {
+    compute_commitment_expiry(certificate.statement.round()) < pending_round
+        || (list_required_pages(certificate, task).iter())
+            .all(|directory| directories.contains(directory.as_str()))
 }
 
 /// Lists the directories of the pages of commitments without which an audit of `certificate` fails until they

@@ -10,7 +10,7 @@ use onesum_state::catalogue::is_record_superseded;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
 use super::manifest::{BackupManifest, SavedRetention};
-use crate::archive_check::group_rounds;
+use crate::archive_check::{group_rounds, has_required_pages};
 use crate::error::Result;
 
 /// Each copy holds one blob in memory.
@@ -129,6 +129,38 @@ impl Contents {
         incomplete.extend(finished.filter(|round| !certified.contains(round)));
         incomplete.retain(|&round| round < manifest.pending_round);
         incomplete
+    }
+
+    /// Adds the retained rounds of `manifest` that lack a page of commitments to `report`, unless it has them.
+    /// `pending_round` is that after the copy, since pages expire during it.
+    ///
+    /// The manifest does not keep these rounds as lost, so that a restore still fails for a damaged result of one.
+    pub fn report_missing_pages(
+        &self,
+        report: &mut BackupReport,
+        task: &Task,
+        manifest: &BackupManifest,
+        pending_round: RoundNumber,
+        is_listing_complete: bool,
+    ) {
+        let directories = BTreeSet::from_iter(self.intact.iter().map(|one| one.directory.as_str()));
+        let is_reported = |round: &RoundNumber| {
+            (report.incomplete_rounds.iter().chain(&report.lost_rounds))
+                .any(|rounds| rounds.contains(round))
+        };
+        let rounds = (self.certificates.iter())
+            .filter(|one| !has_required_pages(&directories, one, task, pending_round))
+            .filter(|one| one.belongs_to(task))
+            .map(|one| one.statement.round())
+            .filter(|&round| {
+                round < manifest.pending_round && !manifest.retention.is_expired(round)
+            })
+            .filter(|round| !is_reported(round));
+        let ranges = group_rounds(rounds.collect());
+        match is_listing_complete {
+            true => report.lost_rounds.extend(ranges),
+            false => report.incomplete_rounds.extend(ranges),
+        }
     }
 
     /// Lists the certified rounds that expired with an outcome in a gap, which `retention` does not count.

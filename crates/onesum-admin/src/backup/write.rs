@@ -86,11 +86,18 @@ impl VerifiedLedger<'_> {
         let manifest = (self.build_manifest(backup, &self.fetch_certified_head().await?)).await?;
         let mut names = backup.list_expiring_blobs().await?;
         names.retain(|name| manifest.is_expired(name));
+        if names.is_empty() {
+            return Ok(());
+        }
+        // A page of commitments expires by the pending round, which only a complete copy may raise.
+        previous.blobs.retain(|name| !manifest.is_expired(name));
+        previous.retention.first_retained_round = manifest.retention.first_retained_round;
+        // A restore must not expect a deleted file. But a full disk takes the manifest only after the deletions.
+        let is_written = backup.write_manifest(&previous).is_ok();
         for name in &names {
             backup.blobs.delete(name).await?;
         }
-        if !names.is_empty() {
-            previous.retention.first_retained_round = manifest.retention.first_retained_round;
+        if !is_written {
             backup.write_manifest(&previous)?;
         }
         Ok(())
@@ -144,7 +151,8 @@ impl VerifiedLedger<'_> {
         let contents = copy_blobs(blobs, &backup.blobs, names, has_expired).await?;
 
         // A running aggregator may have deleted the results that expired during the copy.
-        manifest.apply_ledger_retention(task, &self.read_head().await?);
+        let head = self.read_head().await?;
+        manifest.apply_ledger_retention(task, &head);
         let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
             let rounds = contents.find_incomplete_rounds(task, &manifest, &manifest.retention);
@@ -154,6 +162,14 @@ impl VerifiedLedger<'_> {
                 ..contents.build_report(task, &manifest)
             };
         }
+        let pending_round = manifest.pending_round.max(head.pending_round());
+        contents.report_missing_pages(
+            &mut report,
+            task,
+            &manifest,
+            pending_round,
+            is_listing_complete,
+        );
         let intact = contents.intact.into_iter();
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
         Ok((manifest, report))
