@@ -6,6 +6,7 @@
 
 **Cause.** [Their larger models](evaluation-task-refuses-model.md) take that memory from the staging share. A tight budget gives a quarter of a raise to traffic, and half of that to staging.
 
-**Fix.** The upgrade's page states the factor. `migrate` still makes no check of the memory.
+**Fix.** Before its first write, `migrate` plans each aggregator's memory with the aggregator's own code. If a task would not fit, it refuses, and names the least budget that suffices, to 64 MiB.
+It cannot measure a separate host. For an aggregator there whose file is absent or sets no budget, it prints the budget that default settings need.
 
-**Test.** None in the project. In the test's control, three times the raise served all four tasks.
+**Test.** `a_budget_that_would_stop_a_task_is_refused_with_one_that_suffices` in `crates/onesum/tests/service/migration/release_0_5.rs`.

@@ -78,6 +78,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 
+pub use capacity::TaskDemand;
 pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS,
     MemoryLimit, MovedKeys, Settings, StagingConfig,

@@ -85,6 +85,11 @@ pub enum MigrationError {
         "nothing was changed: release 0.5.0 created or began to migrate this deployment, but has not written its ledger. Finish any `onesum migrate` with that release, restore a lost ledger with it, and start the deployment with it once"
     )]
     UnfinishedEarlierStart,
+    #[error(
+        "nothing was changed: with this release, the aggregator of {} lacks the memory for every task; {remedy}, in the file of each aggregator",
+        path.display()
+    )]
+    MemoryShortage { path: PathBuf, remedy: String },
     #[error("the replicas are behind the ledger, so their disks were reverted. {RETURN_TO_0_5}")]
     RevertedReplicas,
     #[error(

@@ -12,6 +12,7 @@ mod aggregators;
 mod error;
 mod genesis;
 mod ledger_check;
+mod memory;
 mod release_0_5;
 mod storage;
 mod version_1;

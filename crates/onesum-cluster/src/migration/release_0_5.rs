@@ -73,6 +73,10 @@ impl Deployment {
             }
         }
         let change = self.plan_binary_change(Digest::hash_bytes(binary), ledger, options)?;
+        // Once the roster has changed, release 0.5.0 cannot take the deployment back.
+        if change.is_some() {
+            self.check_aggregator_memory(&*connection.ledger).await?;
+        }
         if change.is_some() || self.needs_migration() || self.has_incompatible_enclave_binary() {
             self.install_enclave_binary(binary, writes)?;
         }
@@ -99,9 +103,18 @@ impl Deployment {
     ) -> Result<Option<BinaryChange>, ClusterError> {
         let trust = (self.trust.with_epochs(&ledger.chain)).map_err(StateError::from)?;
         let chain = read_chain(&self.authority_directory)?;
-        let has_binary = |trust: Trust| {
+        let has_measurement = |trust: &Trust, measurement| {
             (trust.task.roster()).is_some_and(|roster| roster.measurements.contains(&measurement))
         };
+        // The ledger has that roster only if release 0.5.0 has run since. Its rounds lack their commitments, which
+        // an audit accepts only before a link that adds a measurement. No binary has this one.
+        let measurement = match trust.task.link_digest() {
+            Some(link_digest) if !ledger.is_migrated() && has_measurement(&trust, measurement) => {
+                Digest::hash_bytes(format!("onesum migration after link {link_digest}").as_bytes())
+            }
+            _ => measurement,
+        };
+        let has_binary = |trust: Trust| has_measurement(&trust, measurement);
         if !chain.links().is_empty() && self.trust.with_epochs(&chain).is_ok_and(has_binary) {
             return Ok(None);
         }

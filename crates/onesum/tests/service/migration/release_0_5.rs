@@ -4,7 +4,7 @@ use std::process::Command;
 
 use onesum_cluster::{Enroller, MigrationWrite};
 use onesum_log::RecoveryBase;
-use onesum_protocol::{Document, Receipt, RoundNumber, Trust};
+use onesum_protocol::{Document, EpochChain, Receipt, RoundNumber, Trust};
 use onesum_quorum::LinkRequest;
 use onesum_testing::find_program;
 
@@ -222,6 +222,80 @@ fn an_undelivered_recovery_permit_outlasts_the_migration() {
     });
     let preserved = std::fs::read(directory.join("missed-recovery.bin"));
     assert!(preserved.unwrap() == request.to_bytes());
+}
+
+#[test]
+fn a_budget_that_would_stop_a_task_is_refused_with_one_that_suffices() {
+    let mut fixture = extract_release("local");
+    let set_budget = |workspace: &Workspace, old_bytes: u64, new_bytes: u64| {
+        let format_setting = |bytes| format!("memory_budget_bytes = {bytes}");
+        for name in AGGREGATORS {
+            let path = format!("task/{name}/config.toml");
+            let text = workspace.read_text(&path);
+            assert!(text.contains(&format_setting(old_bytes)), "{text}");
+            workspace.write_file(
+                &path,
+                text.replace(&format_setting(old_bytes), &format_setting(new_bytes)),
+            );
+        }
+    };
+    // This holds the first task, but not the task `second` beside it.
+    let low_bytes = 208 << 20;
+    set_budget(&fixture.workspace, 1 << 30, low_bytes);
+    let remedy = "set memory_budget_bytes to ";
+    let output = expect_refusal(&fixture.workspace, "", 1, remedy);
+    let number = output.split_once(remedy).unwrap().1.split(' ').next();
+    set_budget(
+        &fixture.workspace,
+        low_bytes,
+        number.unwrap().parse().unwrap(),
+    );
+
+    fixture.workspace.expect_success("migrate task");
+    fixture.start_on_copied_ledger();
+    fixture.wait_for_hosts();
+    fixture.run_client_command(
+        "submit updates/4-0.npy --task second --device devices/unused.json --receipt new.receipt",
+    );
+}
+
+/// Only such a link excuses the rounds that release 0.5.0 has published without commitments since its return.
+#[test]
+fn a_migration_after_a_return_to_the_old_release_adds_another_measurement() {
+    let mut fixture = extract_release("local");
+    let path = "task/authority/deployment.toml";
+    let old_spec = fixture.workspace.read_text(path);
+    fixture.workspace.expect_success("migrate task");
+    // The aggregators of either release give the ledger the link.
+    fixture.start_on_copied_ledger();
+    fixture.wait_for_hosts();
+    fixture.stop_hosts();
+    let workspace = &fixture.workspace;
+    workspace.write_file(path, old_spec);
+    let statement = "UPDATE records SET value = CAST(substr(value, 1, 4) || x'08' || substr(value, 6) AS BLOB) WHERE key LIKE '%head/schedule'";
+    assert!(edit_ledger(workspace, statement) > 0);
+
+    let count_measurements = || {
+        let bytes = fs::read(workspace.resolve("task/authority/chain.bin")).unwrap();
+        let chain = EpochChain::from_bytes(&bytes).unwrap();
+        chain
+            .links()
+            .last()
+            .unwrap()
+            .link
+            .proposal
+            .roster
+            .measurements
+            .len()
+    };
+    let first_count = count_measurements();
+    crash_after_each_write(&workspace.resolve("task"), &[], Rounds::Finished, || ());
+    assert_eq!(count_measurements(), first_count + 1);
+    fixture.start_hosts();
+    fixture.wait_for_hosts();
+    fixture
+        .workspace
+        .expect_success("upgrade-enclave task --retire");
 }
 
 /// A recovery cannot add a binary to the roster, so only release 0.5.0 could end this halt.
