@@ -1,9 +1,11 @@
 """Separate hosts are added, moved, replaced and restored, each within the limit on commands."""
 
 import json
+import os
 import shutil
+import signal
 
-from deployment import DIMENSION, FIRST_RECOVERED_ROUND, STORE_NAMES
+from deployment import DIMENSION, FIRST_RECOVERED_ROUND, STORE_NAMES, wait_until
 from supervised import SERVER_ROLES, SupervisedDeployment, format_hosts
 
 HOST_ROLES = 3 * [SERVER_ROLES] + 6 * [["enclave"]]
@@ -119,3 +121,24 @@ def test_a_round_outlasts_the_other_routine_jobs(create_deployment):
         deployment.run_change("rotate-receipt-key", "--retire")
     deployment.add_members(cohort, 5)
     deployment.publish_round(cohort)
+
+
+def test_an_update_restarts_a_node_that_does_not_listen_yet(create_deployment):
+    deployment = start_hosts(create_deployment, "127.13.40")
+    deployment.run_change("rotate-receipt-key")
+    deployment.delayed_hosts = {"h0"}
+    deployment.run_change("rotate-receipt-key", "--activate")
+
+    # The next process blocks at this pipe in place of its config.
+    config, first_pid = deployment.get_config(), deployment.get_pid("aggregator-0")
+    saved_path = config.rename(deployment.root / "config.toml")
+    os.mkfifo(config)
+    os.kill(first_pid, signal.SIGKILL)
+    with open(config, "wb") as pipe:
+        saved_path.replace(config)
+        wait_until(lambda: deployment.get_pid("aggregator-0") != first_pid, "the next is listed")
+        starting_pid = deployment.get_pid("aggregator-0")
+        deployment.update_host("h0")
+        pipe.write(config.read_bytes())
+    wait_until(lambda: deployment.get_pid("aggregator-0") != starting_pid, "it has restarted")
+    deployment.wait_until_ready()

@@ -236,21 +236,23 @@ pub async fn apply_host_update(
     Ok(report)
 }
 
-/// Returns once [`apply_host_update`] asks for a restart of the node in the working directory. That command
-/// cannot signal the node, whose supervisor and process it does not know.
-pub async fn wait_for_restart_request() {
-    let read_version = async || {
-        let file = tokio::fs::metadata(layout::RESTART_REQUEST_FILE)
-            .await
-            .ok()?;
-        file.is_file().then(|| (file.ino(), file.modified().ok()))
+/// Returns a future that ends once [`apply_host_update`] has asked, after this call, for a restart of the node in
+/// `directory`, which must be the working directory by then. That command cannot signal the node, whose
+/// supervisor and process it does not know.
+///
+/// Call it before the node reads any of its files.
+pub fn watch_restart_request(directory: &Path) -> impl Future<Output = ()> + use<> {
+    let get_version = |file: io::Result<fs::Metadata>| {
+        (file.ok().filter(fs::Metadata::is_file)).map(|file| (file.ino(), file.modified().ok()))
     };
-    let first_version = read_version().await;
-    while read_version()
-        .await
-        .is_none_or(|version| Some(version) == first_version)
-    {
-        sleep(RESTART_CHECK_INTERVAL).await;
+    let path = directory.join(layout::RESTART_REQUEST_FILE);
+    let first_version = get_version(fs::metadata(&path));
+    async move {
+        while get_version(tokio::fs::metadata(layout::RESTART_REQUEST_FILE).await)
+            .is_none_or(|version| Some(version) == first_version)
+        {
+            sleep(RESTART_CHECK_INTERVAL).await;
+        }
     }
 }
 
@@ -281,11 +283,14 @@ async fn restart_node(
             .is_ok_and(|held| held.starts_with(&update_digest.to_string()) && held != request);
     let expected_states: &[bool] = if has_restarted {
         &[true]
-    } else if is_running().await {
-        files::write_file(&path, request, Mode::Public)?;
-        &[false, true]
     } else {
-        return Ok(false);
+        // A node that does not listen yet may have read its earlier files.
+        let was_running = is_running().await;
+        files::write_file(&path, request, Mode::Public)?;
+        if !was_running {
+            return Ok(false);
+        }
+        &[false, true]
     };
     let deadline = Instant::now() + RESTART_TIMEOUT;
     for &is_expected in expected_states {

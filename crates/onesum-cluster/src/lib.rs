@@ -91,9 +91,7 @@ pub use files::read_or_generate_key;
 pub use files::read_toml;
 pub use host::Host;
 pub use host_resources::measure_memory_share;
-pub use host_update::{
-    UpdateReport, apply_host_update, send_host_update, wait_for_restart_request,
-};
+pub use host_update::{UpdateReport, apply_host_update, send_host_update, watch_restart_request};
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use join::{JoinOptions, TokenOptions, build_join_router, run_joined_aggregator};
 pub use manifest::Node;

@@ -58,6 +58,7 @@ pub struct ConfinedArguments {
 
 pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let config_path = path::absolute(&arguments.node.config)?;
+    let restart_request = arguments.node.watch_restart_request();
     let mut config: AggregatorConfig = arguments.node.load_config()?;
     // etcd and store servers may start later, so `onesum up` or the operator formats those.
     if matches!(config.ledger, LedgerConfig::Sqlite { .. })
@@ -75,7 +76,7 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
         let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get());
         builder.build_global().context("cannot start a thread")?;
     }
-    let serving = serve_node(config, async |config, shutdown| {
+    let serving = serve_node(config, restart_request, async |config, shutdown| {
         let routes = build_join_router(&config).await?;
         let revocations_path = Path::new(layout::REVOCATIONS_FILE);
         anyhow::Ok(
@@ -96,20 +97,26 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
 }
 
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let restart_request = arguments.watch_restart_request();
     let mut config: LauncherConfig = arguments.load_config()?;
     fit_open_file_limit(&mut config.server);
     // The launcher only relays frames. More threads would spend more on waking each other.
     heap::use_single_arena();
-    runtime::block_on_current_thread(serve_node(config, onesum_launcher::run_launcher))
+    runtime::block_on_current_thread(serve_node(
+        config,
+        restart_request,
+        onesum_launcher::run_launcher,
+    ))
 }
 
 pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let restart_request = arguments.node.watch_restart_request();
     let mut config: StoreConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
     let directories = arguments.confine_process(&AccessPolicy::for_store(&config))?;
     // One thread serves every connection, while up to hundreds do file I/O and allocate little.
     heap::use_single_arena();
-    let serving = serve_node(config, serve_store);
+    let serving = serve_node(config, restart_request, serve_store);
     runtime::block_on(watch_directories(directories, serving))
 }
 
@@ -138,10 +145,11 @@ async fn serve_store(config: StoreConfig, shutdown: CancellationToken) -> anyhow
 }
 
 pub fn run_enrolment_server(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let restart_request = arguments.node.watch_restart_request();
     let mut config: EnrolmentConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
     let directories = arguments.confine_process(&AccessPolicy::for_enrolment_server(&config))?;
-    let serving = serve_node(config, async |config, shutdown| {
+    let serving = serve_node(config, restart_request, async |config, shutdown| {
         EnrolmentServer::bind(config).await?.serve(shutdown).await;
         anyhow::Ok(())
     });
@@ -187,6 +195,11 @@ pub fn report_child_exit(name: &str, status: Option<ExitStatus>) -> ExitCode {
 impl Arguments {
     pub fn get_config_path(&self) -> &Path {
         &self.config
+    }
+
+    /// Call it before [`Self::load_config`].
+    fn watch_restart_request(&self) -> impl Future<Output = ()> + use<> {
+        onesum_cluster::watch_restart_request(&self.config.with_file_name(""))
     }
 
     /// Reads the config file, and makes its directory the working directory.
@@ -272,13 +285,14 @@ async fn watch_directories(
 
 async fn serve_node<C, E: Into<anyhow::Error>>(
     config: C,
+    restart_request: impl Future<Output = ()> + Send + 'static,
     run: impl AsyncFnOnce(C, CancellationToken) -> Result<(), E>,
 ) -> anyhow::Result<ExitCode> {
     heap::start_heap_trimmer().context("cannot start a thread")?;
     let shutdown = runtime::listen_for_shutdown()?;
     let trigger = shutdown.clone();
     tokio::spawn(async move {
-        onesum_cluster::wait_for_restart_request().await;
+        restart_request.await;
         tracing::info!("shutting down, since an update needs a restart");
         trigger.cancel();
     });
