@@ -98,7 +98,7 @@ class SupervisedDeployment(Deployment):
         names = {path.name for path in self.directory.glob("hosts/*")} - self.delayed_hosts
         return "".join(map(self.update_host, sorted(names)))
 
-    def run_change(self, command, *arguments):
+    def run_change(self, command, *arguments, exit_code=0):
         """Runs a command on the authority's directory, and takes each step that it asks for.
 
         Returns its output, with that of the updates.
@@ -118,5 +118,5 @@ class SupervisedDeployment(Deployment):
             output += line
             if line.startswith(("Copy ", "Run `onesum update-host`")):
                 output += self.deliver_files()
-        assert process.wait() == 0, output
+        assert process.wait() == exit_code, output
         return output + self.deliver_files()

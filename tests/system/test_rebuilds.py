@@ -13,6 +13,7 @@ from deployment import (
     FIRST_RECOVERED_ROUND,
     STORE_NAMES,
     edit_file,
+    find_commands,
     wait_for_listener,
     wait_until,
 )
@@ -147,6 +148,41 @@ def test_a_rebuild_continues_beside_replicas_that_mark_a_changed_map(
     deployment.wait_for_stores(STORE_NAMES)
     assert deployment.fetch_final_code(f"rounds/{round_number}/outcome") == "ok"
     assert is_backup_current or "777" in deployment.run_admin("configure")
+
+
+@pytest.mark.parametrize("has_later_backup", [False, True], ids=["accepted", "later_backup"])
+def test_a_rebuild_beside_replicas_that_mark_a_later_revocation_names_the_remedy(
+    create_deployment, has_later_backup
+):
+    deployment = start_hosts(create_deployment, f"127.14.{86 + has_later_backup}")
+    deployment.run_admin("backup", deployment.backup)
+    [device] = deployment.enroll_devices(1)
+    deployment.run_admin("revoke", device.id)
+    deployment.run_admin("configure", "--retained-rounds", 777)
+    later_backup = deployment.root / "later-backup"
+    deployment.run_admin("backup", later_backup)
+    for host in deployment.host_directories:
+        deployment.stop_host(host)
+    deployment.erase_data("etcd", "store", "enclave-0", "enclave-1")
+    for host in deployment.host_directories:
+        deployment.start_host(host)
+    deployment.run_etcdctl("get", "key")
+    for name in deployment.list_names("store", "enclave"):
+        wait_for_listener(deployment.get_url(name))
+
+    # A repetition accepts no loss either.
+    for _ in range(2 - has_later_backup):
+        output = deployment.run_change("recover", "--backup", deployment.backup, exit_code=1)
+    [activation] = find_commands(output, "activate")
+    if has_later_backup:
+        deployment.backup = later_backup
+    else:
+        (deployment.root / "revoked.txt").write_text(str(device.id))
+        deployment.run_admin(*activation, "--revoke", deployment.root / "revoked.txt")
+    rebuild_hosts(deployment, [])
+    deployment.wait_for_stores(STORE_NAMES)
+    assert str(device.id) in deployment.run_admin("revoke", "--list")
+    assert "777" in deployment.run_admin("configure")
 
 
 def test_a_rebuild_omits_a_removed_store(create_deployment):

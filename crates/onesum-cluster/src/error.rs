@@ -124,6 +124,13 @@ pub enum ClusterError {
     )]
     DelegatesUnasked(String),
     #[error(
+        "the surviving replicas have recorded {lost_count} revoke command(s) that the backup lacks, so the recovered ledger is not in use yet. Repeat this command with a later backup. Without one, run `onesum activate --replace {ledger_id} --accept-lost-revocations` with an aggregator's config, and with --revoke FILE for those devices, and then repeat this command"
+    )]
+    BackupLacksRevocations {
+        lost_count: u64,
+        ledger_id: onesum_storage::LedgerId,
+    },
+    #[error(
         "this command needs two distinct owner keys, but found {0}; name their files with --owner-key"
     )]
     TooFewOwnerKeys(usize),

@@ -5,6 +5,7 @@ use std::path::Path;
 use onesum_admin::{Admin, AdminError, BackupManifest, RestoreOptions, RestoreReport, StoreChange};
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::{Head, LedgerTrust};
+use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, Ledger};
 
 use crate::owners::read_request;
@@ -76,9 +77,12 @@ impl Deployment {
         }
         let admin = Admin::connect(access).await?;
         let trust = admin.read_trust().await?;
-        let is_complete = !options.is_forced
-            && begun.is_some_and(|request| request.is_in_chain(&trust))
-            && admin.verify_ledger().await.is_ok();
+        let is_recovered =
+            !options.is_forced && begun.is_some_and(|request| request.is_in_chain(&trust));
+        if is_recovered {
+            activate_recovered_ledger(&admin).await?;
+        }
+        let is_complete = is_recovered && admin.verify_ledger().await.is_ok();
         let mut report = match is_complete {
             true => RecoveryReport {
                 task: trust.task,
@@ -88,6 +92,7 @@ impl Deployment {
             },
             false => self.recover(program, &options, request_permits).await?,
         };
+        activate_recovered_ledger(&Admin::connect(access).await?).await?;
         for (id, address) in
             (report.excluded_stores).extract_if(.., |(_, address)| addresses.contains(address))
         {
@@ -128,5 +133,23 @@ impl Deployment {
         let has_begun =
             head.links.pending.as_ref() == Some(&request) || request.is_in_chain(&head.trust);
         Ok((has_begun && is_later && is_rebuilt).then_some(request))
+    }
+}
+
+/// Fails with the remedy if surviving replicas have recorded revocations that the backup lacks. It accepts no loss.
+async fn activate_recovered_ledger(admin: &Admin) -> Result<(), ClusterError> {
+    let Err(AdminError::State(StateError::LedgerMismatch(
+        LedgerMismatch::LostRevocations(_) | LedgerMismatch::LostMap(_),
+    ))) = admin.verify_ledger().await
+    else {
+        return Ok(());
+    };
+    let ledger_id = admin.read_map().await?.ledger_id;
+    match admin.activate(&ledger_id, Default::default()).await {
+        Err(AdminError::RevocationsLost(lost_count)) => Err(ClusterError::BackupLacksRevocations {
+            lost_count,
+            ledger_id,
+        }),
+        result => Ok(result.map(drop)?),
     }
 }
