@@ -56,8 +56,19 @@ After the loss of every host, the operator's files are the same whether or not a
 | The delegate keeps the certified state, and `recover` asks for it first | Chosen. It changes no format, and the recovery's first round has the right spec. |
 
 `recover` asks unless `n - q + 1` replicas have kept their state, since fewer can all have missed a change, and it cannot tell a surviving ledger from a reverted one. No signature covers a record, so a delegate's history supplies only the records under its name prefix.
-A history that cannot be written gives a warning, because a key on a read-only mount must keep working. The owners then have to ask that delegate.
+A history that cannot be created gives a warning, because a key on a read-only mount must keep working. The owners then have nothing to pass, so they must waive that delegate explicitly.
 
-## What remains
+## Copies of the authority's key
 
-`recover` does not ask for the history of a copy of the authority's own `delegate.key`. Nothing shows that such a copy exists, so every deployment would have to waive that key in each such recovery, and the waiver would then mean nothing.
+The same argument applies to a copy of `DIR/authority/delegate.key`. Either every recovery asks for it, or it makes no change.
+
+| Option | Verdict |
+|---|---|
+| Every recovery asks for the authority's key too | Each deployment would waive that key in each such recovery, so the waiver would mean nothing. The runbook of 0.5.0 would also fail, in a disaster. |
+| Ask only if a backup shows that a copy was used | The log does not record who signed a change, and a copy's first use can follow the last backup |
+| The copy notices the loss at its next use, and repeats its changes | The retired task takes uploads until then, which may be forever |
+| The client refuses the genesis's key outside the authority's directory | Chosen. The user learns of it before any change, and one `add-delegate` resolves it. |
+
+`recover` now exempts only the genesis's key, since a key that has replaced it in that directory can have copies.
+
+The check is the client's, because a request does not show where its key file was. So the clients of 0.5.0, and Rust programs that call `Client::create_task` without `Client::store_delegate_history`, still keep no history. The changelog has that upgrade step.

@@ -19,19 +19,20 @@ class HistoryDeployment(Deployment):
         super().__init__("--aggregators", 1, "--memory-budget-mib", 2048, *options, **settings)
         self.task_ids = {}
 
-    def change_task(self, verb, task, *options, is_remote=False):
-        """A remote delegate has a copy of the authority's key, and no access to its directory."""
-        if is_remote:
-            key = shutil.copy(self.directory / "authority/delegate.key", self.root)
+    def change_task(self, verb, task, *options, is_unrecorded=False):
+        """An unrecorded change leaves no history, as if the command were killed after its request."""
+        if is_unrecorded:
+            key = self.directory / "authority/delegate.key"
             output = self.run_client("task", verb, task, *options, "--key", key, "--json")
+            shutil.rmtree(f"{key}.history")
         else:
             output = self.run("task", verb, self.directory, task, *options, "--json")
         self.task_ids[task] = json.loads(output)["task_id"]
 
-    def create_task(self, task, *options, is_remote=False):
+    def create_task(self, task, *options, is_unrecorded=False):
         shape = ["--max-clients", 2000, "--no-models"]
         shape += [] if "--schema" in options else ["--dimension", DIMENSION]
-        self.change_task("create", task, *shape, *options, is_remote=is_remote)
+        self.change_task("create", task, *shape, *options, is_unrecorded=is_unrecorded)
 
     def build_path(self, task, path):
         url_key = tomllib.loads(self.trust_path.read_text())["url_key"]
@@ -61,8 +62,8 @@ class HistoryDeployment(Deployment):
             self.run_admin("close", round_number, "--task", task)
             self.wait_for_outcome(task, round_number)
 
-    def end_task(self, task, is_remote=False):
-        self.change_task("retire", task, is_remote=is_remote)
+    def end_task(self, task):
+        self.change_task("retire", task)
         self.finish_rounds(task, 1)
         self.wait_until_ended(task)
         if task != "default":

@@ -1,6 +1,7 @@
 """No loss of the ledger, the stores or the replicas undoes what is known of a task, or deletes its results."""
 
 import json
+import shutil
 
 import numpy as np
 import onesum
@@ -11,7 +12,6 @@ from deployment import (
     FIRST_RECOVERED_ROUND,
     TIMEOUT_SECONDS,
     Deployment,
-    PromiseViolation,
     empty_directory,
     find_commands,
 )
@@ -110,8 +110,8 @@ def test_a_backup_returns_its_results_in_any_order_of_restores(start_deployment,
 def test_a_task_that_no_backup_has_continues_after_its_reshape(start_deployment):
     deployment = start_deployment()
     deployment.run_admin("backup", deployment.backup)
-    deployment.create_task("german", is_remote=True)
-    deployment.change_task("reshape", "german", "--dimension", 16, is_remote=True)
+    deployment.create_task("german", is_unrecorded=True)
+    deployment.change_task("reshape", "german", "--dimension", 16, is_unrecorded=True)
     deployment.finish_rounds("german", 9)
     _, device, receipt = deployment.submit_update("german", 16)
 
@@ -181,7 +181,7 @@ def test_a_recovery_from_an_older_backup_undoes_no_change_of_a_task(start_deploy
 def test_the_receipt_of_a_task_that_a_recovery_drops_gets_a_public_abort(start_deployment):
     deployment = start_deployment()
     deployment.run_admin("backup", deployment.backup)
-    deployment.create_task("german", is_remote=True)
+    deployment.create_task("german", is_unrecorded=True)
     client, device, receipt = deployment.submit_update("german")
     idle_client = deployment.create_client().for_task("german")
     receipt_path = deployment.root / "receipt"
@@ -215,7 +215,7 @@ def test_the_temporary_file_of_a_task_command_is_neither_read_nor_deleted(start_
 def test_a_device_that_holds_a_dropped_task_s_outcome_reports_it_as_lost(start_deployment):
     deployment = start_deployment()
     deployment.run_admin("backup", deployment.backup)
-    deployment.create_task("german", is_remote=True)
+    deployment.create_task("german", is_unrecorded=True)
     client, device, receipt = deployment.submit_update("german")
     deployment.run_admin("close", 1, "--task", "german")
     client.check_round(1, receipt=receipt, device=device, timeout=TIMEOUT_SECONDS)
@@ -235,8 +235,7 @@ def test_a_repeated_change_writes_the_history_that_the_first_did_not(start_deplo
     deployment = start_deployment()
     deployment.create_task("german")
     deployment.run_admin("backup", deployment.backup)
-    # This leaves the authority's directory as a command does that is killed after its request.
-    deployment.change_task("retire", "german", is_remote=True)
+    deployment.change_task("retire", "german", is_unrecorded=True)
     output = deployment.run("task", "retire", deployment.directory, "german", exit_code=None)
     assert "already retired" in output
 
@@ -372,6 +371,27 @@ def test_a_recovery_keeps_the_schema_of_a_task_from_before_an_earlier_recovery(s
     assert has_schema(deployment, "a.new")
 
 
+def test_a_recovery_takes_a_reshaped_task_s_first_spec_from_any_delegate(start_deployment):
+    deployment = start_deployment()
+    (path, key), (other_path, other_key) = [add_delegate(deployment, name) for name in ["a.", "b."]]
+    deployment.run_admin("backup", deployment.backup)
+    options = ["--dimension", DIMENSION, "--no-models"]
+    output = deployment.run_client("task", "create", "a.new", *options, "--key", path, "--json")
+    deployment.task_ids["a.new"] = json.loads(output)["task_id"]
+    deployment.run_client("task", "reshape", "a.new", "--dimension", 16, "--key", path)
+    deployment.finish_rounds("a.new", 9)
+    _, device, receipt = deployment.submit_update("a.new", 16)
+    deployment.run_client("task", "create", "b.new", *options, "--key", other_path)
+
+    deployment.restore_after_total_loss(deployment.backup)
+    history_option = f"--delegate-history={other_key}={other_path}.history"
+    deployment.finish_recovery(deployment.backup, history_option, "--without-delegate", key)
+    assert deployment.submit_update("a.new", 16)[2].round_number == FIRST_RECOVERED_ROUND
+    client = deployment.create_client().for_task("a.new")
+    report = client.check_round(10, receipt=receipt, device=device, timeout=TIMEOUT_SECONDS)
+    assert report.abort_reason == "round_in_gap"
+
+
 def test_a_recovery_keeps_a_change_from_python_with_the_authority_s_key(start_deployment):
     deployment = start_deployment()
     deployment.create_task("german")
@@ -394,18 +414,53 @@ def test_a_change_succeeds_with_a_warning_if_its_history_cannot_be_written(start
         assert client.retire_task("german").state != "active"
 
 
-@pytest.mark.known_issue(
-    "If every host is lost, `recover` does not ask for the history of a copy of the authority's own `delegate.key`. It then undoes the changes of tasks that this copy made since the last backup.",
-    "Give each machine its own delegate, or pass the copy's history with `--delegate-history`.",
-)
-def test_a_recovery_keeps_the_retirement_by_a_copy_of_the_authority_s_key(
-    start_deployment, has_trigger
-):
+def test_a_copy_of_the_authority_s_key_changes_a_task_only_with_the_directory(start_deployment):
     deployment = start_deployment()
     deployment.create_task("german")
     deployment.run_admin("backup", deployment.backup)
-    deployment.end_task("german", is_remote=has_trigger)
+    authority = deployment.directory / "authority"
+    for destination in deployment.root, authority / "copy.key":
+        path = shutil.copy(authority / "delegate.key", destination)
+        output = deployment.run_client("task", "retire", "german", "--key", path, exit_code=1)
+        assert "add-delegate" in output
+        client = onesum.Client(deployment.trust_path, deployment.urls, delegate_key=path)
+        with pytest.raises(onesum.FileError, match="add-delegate"):
+            client.retire_task("german")
+    assert list_task_states(deployment)["german"] == "active"
 
+    deployment.run("task", "retire", deployment.directory, "german", "--key", path)
     deployment.recover_from_backups(deployment.backup)
-    if deployment.fetch_json("catalogue/german")["state"] != "ended":
-        raise PromiseViolation("the retired task is active again")
+    assert list_task_states(deployment)["german"] != "active"
+
+
+def test_a_recovery_asks_for_the_history_of_a_key_that_replaced_the_authority_s(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    path, key = add_delegate(deployment, "german")
+    shutil.copy(path, deployment.directory / "authority/delegate.key")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.run_client("task", "retire", "german", "--key", path)
+
+    deployment.restore_after_total_loss(deployment.backup)
+    assert key in deployment.run("recover", deployment.directory, exit_code=1)
+
+
+def test_a_change_is_refused_if_a_recovery_would_rely_on_an_unwritable_history(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    path, _ = add_delegate(deployment, "german")
+    deployment.run_client("task", "reshape", "german", "--dimension", 16, "--key", path)
+    # Not even root can create a file in this directory.
+    [directory] = path.with_suffix(".key.history").iterdir()
+    shutil.rmtree(directory)
+    directory.symlink_to("/proc/self")
+    authority_path = deployment.directory / "authority/delegate.key"
+    authority_path.with_suffix(".key.history").touch()
+
+    for key_path in path, authority_path:
+        output = deployment.run_client("task", "retire", "german", "--key", key_path, exit_code=1)
+        assert "cannot record a change" in output
+        client = onesum.Client(deployment.trust_path, deployment.urls, delegate_key=key_path)
+        with pytest.raises(onesum.FileError, match="cannot record a change"):
+            client.retire_task("german")
+    assert list_task_states(deployment)["german"] == "active"

@@ -794,14 +794,20 @@ impl Client {
         let key_path = self.delegate_key_path.as_deref();
         let key = DELEGATE_KEY.read_key(py, key_path)?;
         let first = block_on(py, self.get_inner(py)?.for_task(FIRST_TASK_NAME))?;
+        let trust = block_on(py, first.fetch_epochs())?;
+        let prepare =
+            |path| onesum_client::prepare_delegate_history(&trust, path, key.public_key());
+        let is_required = (py.detach(|| key_path.map_or(Ok(false), prepare))).into_py_result()?;
         let entry = change(&first, &key)?;
         let store = |path| block_on(py, first.store_delegate_history(path, &entry));
         match key_path.map(store).transpose() {
-            // A key may be on a read-only mount.
             Err(error) if error.is_instance_of::<PyException>(py) => {
                 let message = format!(
                     "the task has changed, but there is no record of that beside the delegate key ({error}); have the operator run `onesum backup`"
                 );
+                if is_required {
+                    return Err(crate::errors::FileError::new_err(message));
+                }
                 let category = py.get_type::<PyRuntimeWarning>();
                 (py.import("warnings")?).call_method1("warn", (message, category))?;
             }

@@ -19,6 +19,8 @@ pub const DEVICE_ID_KEY_FILE: &str = "device-id.key";
 pub const TRAINER_KEY_FILE: &str = "trainer.key";
 /// In the authority's directory: the key of the first delegate, which creates, reshapes and retires tasks.
 pub const DELEGATE_KEY_FILE: &str = "delegate.key";
+/// In the authority's directory: the deployment's description. Its presence marks that directory.
+pub const DEPLOYMENT_FILE: &str = "deployment.toml";
 
 const MAX_KEY_FILE_BYTES: usize = 1 << 10;
 

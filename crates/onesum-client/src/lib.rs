@@ -133,6 +133,8 @@ pub use {
     network::{Aggregators, BodyStream, HttpTransport, Transport, resolver},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
     submit::SubmitReport,
-    task_history::{find_recovery_digest, write_history_file},
+    task_history::{
+        find_first_delegate_key, find_recovery_digest, prepare_delegate_history, write_history_file,
+    },
     ticket::is_update_attempted,
 };

@@ -3,19 +3,19 @@
 //! Each state has its own file, so commands that run at once need no lock, and none replaces a later state.
 
 use std::ffi::OsStr;
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use borsh::BorshDeserialize;
-use onesum_fs::{create_durable_directory, ignore_not_found};
+use onesum_fs::{TemporaryFile, create_durable_directory, ignore_not_found};
 use onesum_log::{CertifiedState, VerifiedState};
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::catalogue::{TASK_HISTORY_PATH, TaskEntry, TaskPhase};
-use onesum_protocol::{Digest, Hashable, LinkKind, SignedLink, Trust};
+use onesum_protocol::{Digest, Hashable, LinkKind, PublicKey, SignedLink, Trust};
 
 use crate::authority::{
-    build_delegate_history_path, build_history_schema_path, build_key_history_path,
-    list_history_paths,
+    DELEGATE_KEY_FILE, DEPLOYMENT_FILE, build_delegate_history_path, build_history_schema_path,
+    build_key_history_path, list_history_paths,
 };
 use crate::files::write_file_atomically;
 use crate::{Client, ClientError, FileError, MAX_CATALOGUE_BYTES, RequestError, check_status};
@@ -46,13 +46,7 @@ impl Client {
         key_path: &Path,
         entry: &TaskEntry,
     ) -> Result<(), ClientError> {
-        // This fails for a pipe.
-        let key_path = (fs::canonicalize(key_path))
-            .map_err(|cause| FileError::new("write beside", key_path, cause))?;
-        let directory = build_delegate_history_path(
-            &build_key_history_path(&key_path),
-            self.trust.task.deployment_id(),
-        );
+        let directory = resolve_history_directory(key_path, &self.trust)?;
         self.store_task_history(&directory, entry).await
     }
 
@@ -126,6 +120,57 @@ impl Client {
         let problem = Problem::new(ErrorCode::Unavailable, detail);
         Err(RequestError::Problem(problem))
     }
+}
+
+/// Fails if a recovery could undo a change by the delegate `key`, whose file is at `key_path`, without a question.
+/// Call it before that change, with the latest `trust`.
+///
+/// Returns whether [`Client::store_delegate_history`] must then succeed. Otherwise the delegate has no history, so
+/// a recovery that needs one fails until the owners waive it.
+pub fn prepare_delegate_history(
+    trust: &Trust,
+    key_path: &Path,
+    key: PublicKey,
+) -> Result<bool, FileError> {
+    let is_in_authority = |path: &Path| {
+        path.ends_with(DELEGATE_KEY_FILE) && path.with_file_name(DEPLOYMENT_FILE).exists()
+    };
+    let is_first_key = find_first_delegate_key(trust.task.links()) == Some(key);
+    if is_first_key
+        && !is_in_authority(key_path)
+        && !fs::canonicalize(key_path).is_ok_and(|path| is_in_authority(&path))
+    {
+        let reason = "it is a copy of the authority's delegate.key, whose changes a recovery would undo; nothing was changed. Use the file in DIR/authority, or a key from `onesum task add-delegate DIR --key FILE`";
+        return Err(FileError::new("use", key_path, io::Error::other(reason)));
+    }
+    // A recovery takes an existing history as complete. Any other key may be on a read-only mount.
+    let directory = match resolve_history_directory(key_path, trust) {
+        Ok(directory) if is_first_key || directory.is_dir() => directory,
+        _ => return Ok(false),
+    };
+    (create_durable_directory(&directory))
+        .and_then(|()| TemporaryFile::create(&directory.join("probe")).map(drop))
+        .map_err(|cause| FileError::new("record a change of a task in", &directory, cause))?;
+    Ok(true)
+}
+
+/// Returns the key that the genesis in `links` has made a delegate. `init` and `migrate` write it to the
+/// authority's directory.
+pub fn find_first_delegate_key(links: &[SignedLink]) -> Option<PublicKey> {
+    match &links.first()?.link.proposal.kind {
+        LinkKind::Genesis(genesis) => genesis.delegate_key,
+        _ => None,
+    }
+}
+
+/// Fails if `key_path` is a pipe.
+fn resolve_history_directory(key_path: &Path, trust: &Trust) -> Result<PathBuf, FileError> {
+    let key_path = (fs::canonicalize(key_path))
+        .map_err(|cause| FileError::new("write beside", key_path, cause))?;
+    Ok(build_delegate_history_path(
+        &build_key_history_path(&key_path),
+        trust.task.deployment_id(),
+    ))
 }
 
 /// Returns the digest of the proposal of the last recovery in `links`. It differs between a deployment and each

@@ -4,6 +4,7 @@
 //! [`MANIFEST_FILE`], a copy of the trust file, and one directory per node. On one host they are
 //! the same directory; separate hosts have theirs under [`HOSTS_DIRECTORY`].
 
+pub(crate) use onesum_client::authority::DEPLOYMENT_FILE;
 pub use onesum_client::authority::{
     AUTHORITY_DIRECTORY, DELEGATE_KEY_FILE, DEVICE_ID_KEY_FILE, ENROLMENT_KEY_FILE,
     TRAINER_KEY_FILE,
@@ -97,7 +98,6 @@ pub(crate) const STAGED_OWNERS_DIRECTORY: &str = "staged-owners";
 pub(crate) const STAGED_ENROLMENT_KEY_FILE: &str = "enrolment.staged.key";
 pub(crate) const STAGED_ISSUER_KEYS_FILE: &str = "issuer.staged.key";
 pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
-pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";
 pub(crate) const RESTART_REQUEST_FILE: &str = ".restart";

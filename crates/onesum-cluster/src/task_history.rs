@@ -10,9 +10,12 @@ use onesum_client::authority::{
     build_delegate_history_path, build_history_schema_path, build_key_history_path,
     list_history_paths,
 };
-use onesum_client::{find_recovery_digest, verify_schema_reply, write_history_file};
+use onesum_client::{
+    find_first_delegate_key, find_recovery_digest, verify_schema_reply, write_history_file,
+};
 use onesum_fs::ignore_not_found;
-use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, Hashable, PublicKey, Trust};
+use onesum_protocol::catalogue::TaskVersion;
+use onesum_protocol::{Digest, Document, FIRST_TASK_NAME, Hashable, PublicKey, RoundNumber, Trust};
 use onesum_quorum::{BaseExtension, CertifiedState, LinkRequest, RecoveryBase, VerifiedState};
 use onesum_state::catalogue::{TaskHistory, TaskRecord};
 
@@ -48,28 +51,64 @@ impl StoredHistory {
     }
 
     /// Drops the records that the recovery `request` must not get. No signature covers a record, so a delegate
-    /// supplies only those of its own tasks.
+    /// supplies only those of its own tasks, and the first spec of each other.
     pub fn select_records(&mut self, request: &LinkRequest, trust: &Trust) {
         let Some(key) = self.delegate_key else {
             return;
         };
         let (base, state) = (find_base(request), &self.history.certified.state);
         // An earlier recovery has included or undone each of these changes.
-        if base.is_some_and(|(base, _)| state.recovery_count < base.state.recovery_count) {
-            return self.history.records.clear();
-        }
+        let is_outdated =
+            base.is_some_and(|(base, _)| state.recovery_count < base.state.recovery_count);
         let delegate = (state.list_delegates().iter()).find(|delegate| delegate.key == key);
+        let name_prefix = (delegate.filter(|_| !is_outdated)).map(|one| &one.name_prefix);
         let trust = derive_trust(trust, &self.history.certified);
-        self.history.records.retain(|record| {
-            // The task's id binds the name of its first version.
+        let is_valid = |record: &TaskRecord| {
+            (trust.as_ref()).is_some_and(|trust| record.derive_trust(trust).is_ok())
+        };
+        self.history.records.retain_mut(|record| {
+            // The task's id binds its first version, and so that version's name.
             let name = match record.is_first_task() {
                 true => FIRST_TASK_NAME,
                 false => &record.versions[0].definition.spec.name,
             };
-            delegate.is_some_and(|delegate| name.starts_with(&delegate.name_prefix))
-                && (trust.as_ref()).is_some_and(|trust| record.derive_trust(trust).is_ok())
+            if name_prefix.is_some_and(|prefix| name.starts_with(prefix)) {
+                return is_valid(record);
+            }
+            let first = base.and_then(|(base, _)| extract_first_version(record, base));
+            first
+                .filter(is_valid)
+                .map(|first| *record = first)
+                .is_some()
         });
     }
+}
+
+/// Returns a record with only the first spec of `record`, if `base` continues that task with a later one. The log
+/// forgets the first spec, without which the task cannot run. Any other record of the task supersedes this one.
+fn extract_first_version(record: &TaskRecord, base: &CertifiedState) -> Option<TaskRecord> {
+    let definition = record.versions[0].definition.clone();
+    let plan = base
+        .state
+        .tasks
+        .get(&definition.compute_id())?
+        .plan
+        .as_ref()?;
+    let is_needed = !definition.is_first_task()
+        && definition.spec.version == 1
+        && plan.definition.spec.version > 1;
+    is_needed.then(|| TaskRecord {
+        log_position: (0, 0),
+        versions: vec![TaskVersion {
+            first_round: RoundNumber::FIRST,
+            definition,
+        }],
+        round_settings: plan.round_settings,
+        last_round: None,
+        has_ended: false,
+        last_outcome: None,
+        first_retained_round: None,
+    })
 }
 
 impl Deployment {
@@ -174,10 +213,13 @@ impl Deployment {
         };
         let key_path = self.authority_directory.join(layout::DELEGATE_KEY_FILE);
         let own_key = (key_path.exists().then(|| files::read_key(&key_path))).transpose()?;
+        // Clients refuse a copy of only the genesis's key, so a key that has replaced it may have copies.
+        let own_key = (own_key.map(|key| key.public_key()))
+            .filter(|&key| find_first_delegate_key(&base.links) == Some(key));
         let known_keys = BTreeSet::from_iter(
             (options.delegate_histories.iter().map(|(key, _)| *key))
                 .chain(options.absent_delegate_keys.iter().copied())
-                .chain(own_key.map(|key| key.public_key())),
+                .chain(own_key),
         );
         // A later policy may have removed a delegate after its change.
         let later_delegates = (extension.policy.iter()).flat_map(|signed| &signed.policy.delegates);

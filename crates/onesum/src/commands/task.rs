@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use onesum_client::{
-    Client, ClientError, TaskOptions, TaskOptionsError, read_key_file, read_trust_file,
+    Client, ClientError, TaskOptions, TaskOptionsError, prepare_delegate_history, read_key_file,
+    read_trust_file,
 };
 use onesum_cluster::{find_task_history_directory, layout, list_aggregator_urls};
 use onesum_protocol::api::ErrorCode;
@@ -256,25 +257,27 @@ fn is_repetition(error: &ClientError) -> bool {
 }
 
 impl ChangeArguments {
-    /// Keeps `entry` in the authority's directory, or else beside the key at `key_path`.
+    fn find_history_directory(&self) -> Option<PathBuf> {
+        (self.directory.as_deref()).and_then(find_task_history_directory)
+    }
+
+    /// Keeps `entry` in the authority's directory, or else beside the key at `key_path`. A failure is only a warning
+    /// unless `is_required`.
     async fn store_history(
         &self,
         client: &Client,
         key_path: &Path,
         entry: &TaskEntry,
+        is_required: bool,
     ) -> Result<(), ClientError> {
-        if let Some(directory) = self
-            .directory
-            .as_deref()
-            .and_then(find_task_history_directory)
-        {
+        if let Some(directory) = self.find_history_directory() {
             return client.store_task_history(&directory, entry).await;
         }
-        // A key may be on a read-only mount.
-        if let Err(error) = client.store_delegate_history(key_path, entry).await {
-            tracing::warn!(
+        match client.store_delegate_history(key_path, entry).await {
+            Err(error) if !is_required => tracing::warn!(
                 "the task has changed, but there is no record of that beside the key ({error}); have the operator run `onesum backup`"
-            );
+            ),
+            result => result?,
         }
         Ok(())
     }
@@ -300,22 +303,26 @@ impl ChangeArguments {
         };
         let (entry, trust, history_result) = runtime::block_on_current_thread(async {
             let trust = client.fetch_epochs().await?;
+            let is_required = self.find_history_directory().is_some()
+                || prepare_delegate_history(&trust, &key_path, key.public_key())?;
             let entry = match change(&client, &self.name, &key).await {
                 Ok(entry) => entry,
                 Err(error) => {
                     // An earlier call may have been killed before it kept its change.
                     if is_repetition(&error)
                         && let Ok(entry) = client.fetch_task(&self.name).await
-                        && let Err(error) = self.store_history(&client, &key_path, &entry).await
+                        && let Err(error) = self
+                            .store_history(&client, &key_path, &entry, is_required)
+                            .await
                     {
-                        tracing::warn!(
-                            "cannot record the task in the authority's directory: {error}"
-                        );
+                        tracing::warn!("cannot record the task in its history: {error}");
                     }
                     return Err(error.into());
                 }
             };
-            let history_result = self.store_history(&client, &key_path, &entry).await;
+            let history_result = self
+                .store_history(&client, &key_path, &entry, is_required)
+                .await;
             Ok((entry, trust, history_result))
         })?;
         let task = describe_task(&trust, &entry)?;
@@ -324,7 +331,7 @@ impl ChangeArguments {
             false => print_line(format_report(&entry, &task["upload_bytes"])),
         }?;
         history_result.context(
-            "the task has changed, but the authority's directory has no record of that; run `onesum backup`",
+            "the task has changed, but its history has no record of that; run `onesum backup`",
         )
     }
 }
