@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Document, RoundNumber};
+use onesum_protocol::{DeviceId, Document, RoundNumber};
 use onesum_state::ledger::{LedgerView, RoundTimerRecord, keys};
 use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
@@ -248,6 +248,20 @@ async fn a_restore_behind_a_silent_watch_is_detected() {
         cluster.ledger.restore_snapshot(&backup);
         node.assert_rewound().await;
     }
+}
+
+/// No node writes the clock here, as while all of them restart their task.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_loses_only_a_revocation_is_detected() {
+    let cluster = Cluster::new(2);
+    crash(cluster.start_node().await).await;
+    let admin = cluster.verify_ledger().await;
+    let backup = cluster.ledger.create_snapshot();
+    admin.revoke_devices(&[DeviceId([1; 16])]).await.unwrap();
+    let node = TestView::start(&cluster).await;
+
+    cluster.ledger.restore_snapshot(&backup);
+    node.assert_rewound().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

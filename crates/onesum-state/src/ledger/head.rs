@@ -353,6 +353,7 @@ impl Head {
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
             || self.map.value.version < other.map.value.version
+            || self.revocations_version < other.revocations_version
             || measure_chain(self) < measure_chain(other) && other.links.has_epoch_link()
             || (self.rollback.is_none()
                 && other.rollback.is_some()
