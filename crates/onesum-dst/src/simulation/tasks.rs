@@ -1,5 +1,6 @@
 //! Runs a script that creates, reshapes and retires tasks, and restores stale backups.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub(super) struct TaskState {
     receipts: Vec<(TaskId, Arc<LongLivedDevice>, Receipt)>,
     authority: AuthorityFiles,
     snapshot: Option<StorageSnapshot>,
+    /// How many rounds of each task the script has closed.
+    close_counts: BTreeMap<TaskId, u32>,
 }
 
 struct TaskRunner<'a> {
@@ -94,10 +97,24 @@ impl<'a> TaskRunner<'a> {
         let backup = Backup::new();
         for &step in [TaskStep::WriteBackup].iter().chain(steps) {
             trace::record_event(format_args!("STEP {step:?}"));
+            let timeout = match step {
+                TaskStep::LoseDisks { .. } => FAULT_PHASE_TIMEOUT + self.compute_inherited_time(),
+                _ => FAULT_PHASE_TIMEOUT,
+            };
             let run = self.run_step(injector, &backup, step);
-            apply_timeout(&format!("the step {step}"), FAULT_PHASE_TIMEOUT, run).await?;
+            apply_timeout(&format!("the step {step}"), timeout, run).await?;
         }
         Ok(())
+    }
+
+    /// Returns the most time that the script's closes have added to a retired task's unfinished round.
+    /// A close gives a round's remaining time to the next, and the script never closes such a round.
+    fn compute_inherited_time(&self) -> Duration {
+        let active_task_ids = self.list_active_tasks();
+        let close_counts = (self.state.checker.list_unfinished_rounds().into_iter())
+            .filter(|(task_id, _)| !active_task_ids.contains(task_id))
+            .filter_map(|(task_id, _)| self.state.close_counts.get(&task_id).copied());
+        Duration::from_secs(ROUND_SECONDS.into()) * close_counts.max().unwrap_or(0)
     }
 
     async fn run_step(&mut self, injector: &FaultInjector<'_>, backup: &Backup, step: TaskStep) {
@@ -269,6 +286,7 @@ impl<'a> TaskRunner<'a> {
             .await
         };
         repeat_command(self.cluster, &format!("close {round}"), close).await;
+        *self.state.close_counts.entry(task_id).or_default() += 1;
         self.check_receipt(self.state.receipts.len() - 1).await;
     }
 
