@@ -183,8 +183,8 @@ async fn a_recovery_continues_the_state_in_the_stores_after_the_loss_of_the_ledg
     })
     .await;
     crash(node).await;
+    cluster.wait_until_replicas_are_idle().await;
 
-    (cluster.enclave.replicas.iter()).for_each(|replica| replica.stop());
     (cluster.enclave.replicas.iter()).for_each(|replica| replica.wipe());
     cluster.replace_ledger().await;
     cluster.recover_task().await;
@@ -291,13 +291,8 @@ async fn replicas_that_lose_their_disks_sign_no_second_genesis_for_a_restored_le
     let node = cluster.start_node().await;
     assert_eq!(fetch_chain(&node).await, chain);
     crash(node).await;
+    cluster.wait_until_replicas_are_idle().await;
 
-    // Requests that the node has sent outlive it.
-    cluster
-        .enclave
-        .replicas
-        .iter()
-        .for_each(|replica| replica.stop());
     cluster
         .enclave
         .replicas
