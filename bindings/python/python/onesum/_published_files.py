@@ -12,6 +12,14 @@ from onesum.errors import ModelConflictError, RoundClosedError
 _LOGGER = logging.getLogger(__name__)
 
 
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 class PublishedFiles:
     """Keeps each file in `directory` as `ROUND-DIGEST`, until the lineage has recorded its round.
 
@@ -22,16 +30,18 @@ class PublishedFiles:
         self._directory = directory
 
     def save_file(self, round_number: int, model: ModelFile) -> None:
-        """Stores `model` before it is published for `round_number`."""
+        """Stores `model` durably before it is published for `round_number`."""
         path = self._directory / f"{round_number}-{model.digest}"
-        if path.exists():
-            return
-        self._directory.mkdir(exist_ok=True)
-        with (self._directory / "partial").open("wb") as file:
-            file.write(model.to_bytes())
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(file.name, path)
+        if not path.exists():
+            self._directory.mkdir(exist_ok=True)
+            with (self._directory / "partial").open("wb") as file:
+                file.write(model.to_bytes())
+                file.flush()
+                os.fsync(file.fileno())
+            os.replace(file.name, path)
+        # An earlier process may have been killed before this.
+        _sync_directory(self._directory)
+        _sync_directory(self._directory.parent)
 
     def restore_files(
         self, client: Client, next_round_number: int, model_digests: Mapping[int, str]
