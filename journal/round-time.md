@@ -184,7 +184,17 @@ Each cell is the share of the capacity and the p99 in seconds.
 | Replicas | 113%, 1.0 | 100%, 3.6 | 94%, 1.6 | 91%, 4.7 |
 | Storage | 98%, 2.3 | 104%, 4.0 | 101%, 2.3 | 55%, 4.9; invalid |
 
-So five times the capacity still misses its target in all but the link and staging. [The work on admission](overload-collapse.md#what-stands-in-the-way) has the causes for the CPU and the replicas. The storage case needs a valid run, since its 55% may be a regression.
+So five times the capacity still misses its target in all but the link and staging. [The work on admission](overload-collapse.md#what-stands-in-the-way) has the causes for the CPU and the replicas.
+
+**The storage case had not regressed.** Builds of cfa5e4ac and ce71973d, without link-time optimization, later alternated three times on an idle host with 32 vCPUs. The cases below ran at once, and no generator lagged. The benchmark of cfa5e4ac has no case of small uploads.
+
+| Five times the capacity | cfa5e4ac: capacity a second | Share; p99 in each run | ce71973d: capacity a second | Share; p99 in each run |
+|---|---|---|---|---|
+| Storage | 65 to 68 | 100%, 3.8; 104%, 4.1; 102%, 4.0 | 62 to 65 | 95%, 4.3; 104%, 4.1; 98%, 2.7 |
+| Replicas | 43 to 47 | 99%, 5.3; 111%, 3.6; 107%, 3.5 | 62 to 63 | 104%, 3.2; 91%, 5.0; 99%, 3.4 |
+| CPU, small uploads | | | 31 to 38 | 105%, 1.2; 43%, 1.4; 63%, 1.0 |
+
+Storage misses its p99 only in the first 8 s of the overload, after the aggregator's restart. Later receipts took at most 2.0 s. At twice the capacity, every case met both targets.
 
 ## Fifty tasks without a zone
 
