@@ -5,6 +5,7 @@
 //! slower than the batch's others is *overdue*, and is *hedged* by a call to another replica.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -16,12 +17,13 @@ use onesum_protocol::{
     UploadPrefix, UploadRejection,
 };
 use onesum_runtime::run_blocking;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::balancer::{BatchSlot, Signers};
 use crate::forwarding::Recipient;
 use crate::gather::require_replica;
 use crate::repair::Repair;
+use crate::slots::SlotPermit;
 use crate::tally::{Answer, Need, Tally};
 use crate::{Quorum, QuorumError, ReplicaError, StoredBatch};
 
@@ -38,6 +40,9 @@ const HEDGE_LATENCY_FACTOR: u32 = 3;
 /// How long uploads that one replica rejects may delay their batch, while only an overdue replica
 /// could settle them.
 const DISPUTE_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// How often a batch of a round from before a growth checks whether its signers still have a quorum.
+const SIGNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What became of a batch's uploads.
 #[derive(Clone, Debug)]
@@ -116,6 +121,19 @@ impl Quorum {
             slot.certify_batch(round, uploads).await
         })
         .await
+    }
+
+    /// Holds `permit`, unless `round` is from before a growth, and the probes find too few of its signers. Its batches
+    /// then only wait for timeouts, while tasks with later rounds can use the slots. It never returns.
+    async fn hold_process_permit(&self, round: &Round, permit: SlotPermit<'_>) -> ! {
+        if usize::from(round.seed_count()) < self.replica_count() {
+            let may_work = |&index: &u8| self.lock_observations(index).is_working != Some(false);
+            while (0..round.seed_count()).filter(may_work).count() >= round.quorum_size() {
+                sleep(SIGNER_CHECK_INTERVAL).await;
+            }
+            drop(permit);
+        }
+        pending().await
     }
 
     /// Asks one replica to vote on the uploads at `indexes`, with `forwarded` instead of their envelopes.
@@ -232,7 +250,7 @@ impl BatchSlot<'_> {
             "uploads exceeds MAX_BATCH_SIZE"
         );
         let quorum = self.quorum;
-        with_batch_timeout(async {
+        let certifying = with_batch_timeout(async {
             quorum.load_state().await?;
             let signer_count = round.seed_count().min(quorum.replica_set().replica_count());
             let certifier = Certifier {
@@ -250,8 +268,12 @@ impl BatchSlot<'_> {
                 failures: Vec::new(),
             };
             certifier.run().await
-        })
-        .await
+        });
+        tokio::select! {
+            biased;
+            result = certifying => result,
+            never = quorum.hold_process_permit(round, self.process_permit) => never,
+        }
     }
 }
 

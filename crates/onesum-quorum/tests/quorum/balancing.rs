@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use onesum_enclave::message::{Call, Request};
-use onesum_protocol::{Document, Round, UploadPrefix};
+use onesum_protocol::{Descriptor, Document, Round, UploadPrefix};
 use onesum_quorum::testing::{ReplicaFault, TestReplicas, build_prefixes, create_task};
 use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink};
 use tokio::sync::{Mutex, OnceCell};
@@ -313,7 +313,15 @@ impl TaskLoad {
         task_count: usize,
         wrap_links: impl FnOnce(&TestReplicas) -> Vec<Arc<dyn ReplicaLink>>,
     ) -> (TestReplicas, Vec<Self>) {
-        let (enclave, quorum, _) = start_round().await;
+        Self::create_tasks_with(4, task_count, wrap_links).await
+    }
+
+    async fn create_tasks_with(
+        replica_count: usize,
+        task_count: usize,
+        wrap_links: impl FnOnce(&TestReplicas) -> Vec<Arc<dyn ReplicaLink>>,
+    ) -> (TestReplicas, Vec<Self>) {
+        let (enclave, quorum, _) = start_round_with(replica_count).await;
         let (first_client, mut tasks) = (connect_links(&enclave, wrap_links(&enclave)), Vec::new());
         for index in 0..task_count {
             let fixture = create_task(&quorum, &enclave.fixture, &index.to_string(), |_| ()).await;
@@ -433,6 +441,30 @@ async fn a_hung_replica_delays_only_one_task_of_a_process() {
         }
     }
     assert_eq!(start.elapsed(), Duration::from_millis(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_tasks_with_rounds_from_before_a_growth_do_not_block_a_third() {
+    let (enclave, tasks) = TaskLoad::create_tasks_with(6, 3, TestReplicas::to_links).await;
+    (enclave.replicas[..2].iter()).for_each(|replica| replica.set_paused(true));
+    let stall_task = async |TaskLoad(client, round, uploads): &TaskLoad| {
+        let descriptor = Descriptor {
+            seed_count: 4,
+            ..*round.descriptor()
+        };
+        let round = Round::from_trusted_descriptor(round.task().clone(), descriptor);
+        let round = round.with_model(MODEL);
+        join_all((0..32).map(|_| client.certify_batch(&round, uploads))).await
+    };
+    let certify_after_probe = async {
+        join_all(tasks.iter().map(|task| task.0.probe_replicas())).await;
+        timeout(Duration::from_secs(1), tasks[2].certify_batches(1)).await
+    };
+    tokio::select! {
+        biased;
+        _ = join_all(tasks[..2].iter().map(stall_task)) => panic!("the hung replicas held no batch"),
+        result = certify_after_probe => result.expect("the third task gets a slot"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
