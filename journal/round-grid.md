@@ -37,3 +37,11 @@ and the flushes of later rounds use it up.
 It is idleness. A synchronous trainer makes every round wait, so counting the wait as lag would shorten all of them, and punish phones for the
 trainer's time. Such a round has its whole duration, and the grid begins again at its assignment. So it does at an operator's close, and at a change
 of `round_seconds`.
+
+## Announcements that seem to move earlier
+
+A deadline seemed to come up to 1.6 s early after `onesum close`. A model-run test polled the check-ins of three nodes every 20 ms, with rounds of 8 s and 14 closes.
+Each of the 28 rounds that no operator closed ended 0.03 to 0.16 s *after* the latest deadline that any check-in had announced for it.
+
+The 1.6 s are in the announcements. After a start, a node's [upper bound](bugs/announced-deadline-is-early.md) of the intake time was 0.3 s too high, which is over 2% of such a round.
+It then expects the next round to open almost a period late, and announces each later one a fifth shorter. That errs on the safe side, and with rounds of 180 s it needs an error of 3.6 s. So it was left.

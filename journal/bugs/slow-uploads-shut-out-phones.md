@@ -19,6 +19,14 @@ That paused while an eighth of the slots was free or had new uploads. With the c
 The change also only raised that number: four credentials for each slot, at eight times the bandwidth, still kept all others out.
 
 A node cannot tell such a device from an honest one before its last byte. Any rule that lets honest uploads finish therefore lets enough credentials fill a finite number of slots, and can only raise that count.
-A further attempt would spare the uploads that are half complete and on time, and cap a round's preemptions.
 
-**Test.** The expected failure in the aggregator's `tests/eviction.rs`.
+The remaining variants were not built, since each either spares the attackers or evicts an honest upload with the same bytes so far.
+
+| Variant | Attackers | Honest devices |
+|---|---|---|
+| Spare the uploads that can finish in time | They send at that rate, and withhold the last byte | A refusal extends a round that is under its floor to two durations. So the present minimum rate already is this rule, and a higher one evicts uploads that would have finished. |
+| Spare the uploads that are half complete | They send the first half at once, which costs less than a higher rate | Slow ones are evicted in their first half, and may then miss the deadline |
+| Cap a round's preemptions at an eighth of the slots | Their further credentials compete for the freed slots | Up to that many lose their uploads in an honest overload |
+
+**Test.** The expected failure in the aggregator's `tests/eviction.rs`. Beside it, `slow_uploads_that_hold_every_slot_and_fast_ones_that_wait_all_finish_in_their_round` has the honest round that preemption lost.
+It fails if a contended slot needs one body in a quarter of a round.
