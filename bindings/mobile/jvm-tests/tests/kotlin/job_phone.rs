@@ -25,18 +25,25 @@ pub struct JobPhone {
 
 impl JobPhone {
     pub fn install(cluster: &Cluster, platform: Platform) -> Self {
+        let token_path = cluster.get_directory().join("authority/enrolment.token");
+        let token = fs::read_to_string(token_path).unwrap();
+        Self::install_with_enrolment(cluster, platform, &get_enrolment_url(cluster), token.trim())
+    }
+
+    pub fn install_with_enrolment(
+        cluster: &Cluster,
+        platform: Platform,
+        enrolment_url: &str,
+        token: &str,
+    ) -> Self {
         let directory = (cluster.get_directory()).with_file_name(format!("{platform:?}"));
         let urls = Vec::from_iter(cluster.get_aggregator_urls().into_iter().map(String::from));
-        let token_path = cluster.get_directory().join("authority/enrolment.token");
         fs::create_dir(&directory).unwrap();
         for (name, contents) in [
             ("trust.toml", cluster.get_trust().to_toml()),
             ("urls.txt", urls.join("\n")),
-            ("enrolment-url.txt", get_enrolment_url(cluster)),
-            (
-                "token.txt",
-                fs::read_to_string(token_path).unwrap().trim().into(),
-            ),
+            ("enrolment-url.txt", enrolment_url.into()),
+            ("token.txt", token.into()),
             ("log", String::new()),
         ] {
             fs::write(directory.join(name), contents).unwrap();
@@ -87,13 +94,17 @@ impl JobPhone {
         fs::write(self.directory.join("credential"), credential.to_bytes()).unwrap();
     }
 
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.join("log")).unwrap()
+    }
+
     pub fn get_state_directory(&self) -> PathBuf {
         self.directory.join("no_backup/onesum")
     }
 
     /// Panics after any event that shows a lost round or a defect.
     pub fn has_printed(&self, expected_line: &str) -> bool {
-        let log = fs::read_to_string(self.directory.join("log")).unwrap();
+        let log = self.read_log();
         let complete_lines = log.rsplit_once('\n').unwrap_or_default().0;
         let is_harmless = |line: &str| {
             [

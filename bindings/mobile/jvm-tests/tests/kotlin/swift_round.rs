@@ -1,6 +1,7 @@
 //! Swift phones run the sample of release 0.4.0 in a round of a real cluster, although one of their URLs is silent.
 
-use std::net::TcpListener;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -9,7 +10,9 @@ use onesum_client::{Client, DeviceStore, Wait};
 use onesum_cluster::Deployment;
 use onesum_mobile::{Participant, UploadStatus};
 use onesum_protocol::RoundNumber;
+use onesum_testing::wait_until;
 
+use crate::job_phone::{JobPhone, Platform};
 use crate::live_round::{
     ELEMENT_COUNT, MEMBER_PHONE_COUNT, MODEL, add_update, close_first_round, create_cluster,
     encode_tensor, install_phone, submit_other_members,
@@ -151,4 +154,57 @@ fn swift_phones_join_a_published_round() {
         .block_on(client.download_sum(&outcome.unwrap()))
         .unwrap();
     assert!(byte_count < file.len(), "the session has omitted Range");
+}
+
+fn read_request(stream: &TcpStream) -> io::Result<()> {
+    let (mut reader, mut body_size) = (BufReader::new(stream), 0);
+    for line in reader.by_ref().lines() {
+        let line = line?.to_lowercase();
+        if line.is_empty() {
+            break;
+        }
+        if let Some(value) = line.strip_prefix("content-length: ") {
+            body_size = value.parse().unwrap();
+        }
+    }
+    reader.read_exact(&mut vec![0; body_size])
+}
+
+/// Returns the URL of a server that asks every request for a password.
+fn start_password_server() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reply = "HTTP/1.1 401 Unauthorized\r\nWWW-Authenticate: Basic realm=\"staging\"\r\n\
+        Content-Length: 0\r\nConnection: close\r\n\r\n";
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            // Foundation for Linux can crash if a reply precedes the end of the request's body.
+            let _ = read_request(&stream).and_then(|()| stream.write_all(reply.as_bytes()));
+        }
+    });
+    url
+}
+
+#[test]
+#[ignore = "needs a Swift compiler; run make test-mobile"]
+fn swift_phones_report_a_request_for_a_password() {
+    let (directory, url) = (tempfile::tempdir().unwrap(), start_password_server());
+    let schema = build_schema(ELEMENT_COUNT);
+    let cluster = create_cluster(&directory.path().join("cluster"), &schema, false);
+    let job_phone = JobPhone::install_with_enrolment(&cluster, Platform::Ios, &url, "token");
+    wait_until("the job reports the status", || {
+        job_phone.read_log().contains("HTTP status 401")
+    });
+
+    let mut phone = install_phone(&cluster, &schema, "url-session", 1);
+    fs::write(phone.directory.join("urls.txt"), &url).unwrap();
+    let mut process = Jvm::spawn_command(
+        Command::new(build_target_path("mobile/swift-phone"))
+            .arg("StepPhone")
+            .arg(&phone.directory)
+            .args(["1", "foreground"]),
+    );
+    assert!(phone.read_line(&mut process).unwrap().starts_with("enrol "));
+    let line = phone.read_line(&mut process).unwrap();
+    assert!(line.contains("HTTP status 401"), "{line}");
 }

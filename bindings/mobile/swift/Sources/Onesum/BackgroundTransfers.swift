@@ -170,6 +170,17 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         if let handler = eventsHandler { DispatchQueue.main.async(execute: handler) }
         eventsHandler = nil
     }
+    #else
+    /// Foundation for Linux calls this after the whole reply with status 401. Its default handling never ends the task,
+    /// and a cancellation can crash it, so the task is abandoned.
+    public func urlSession(
+        _ session: URLSession,
+        task: URLSessionTask,
+        didReceive challenge: URLAuthenticationChallenge,
+        completionHandler: @escaping @Sendable (URLSession.AuthChallengeDisposition, URLCredential?) -> Void
+    ) {
+        urlSession(session, task: task, didCompleteWithError: nil)
+    }
     #endif
 
     private func finishRequest(_ requestId: String, response: URLResponse?, body: Result<ReplyBody, Error>) {

@@ -98,5 +98,16 @@ final class BlockingSession: NSObject, URLSessionDataDelegate, @unchecked Sendab
         let (disposition, credential) = answerChallenge(challenge, for: task)
         completionHandler(disposition, credential)
     }
+    #else
+    /// Foundation for Linux calls this after the whole reply with status 401. Its default handling never ends the task,
+    /// and a cancellation can crash it, so the task is abandoned.
+    func urlSession(
+        _ session: URLSession,
+        task: URLSessionTask,
+        didReceive challenge: URLAuthenticationChallenge,
+        completionHandler: @escaping @Sendable (URLSession.AuthChallengeDisposition, URLCredential?) -> Void
+    ) {
+        urlSession(session, task: task, didCompleteWithError: nil)
+    }
     #endif
 }
