@@ -37,4 +37,4 @@ The requests depend on receipts and outcomes, which the server knows, and with n
 The first version let every refunded update join another round. That is as sound as the refund, but both rest on one release per round, which a revert of the replicas' memory breaks.
 A wrong refund then costs one round of zCDP, whereas a wrongly freed update without noise can be read exactly. It also changed what a repeated `submit` returns after an abort.
 So only two kinds were freed: an update that was refused for its size, as before, and an [evaluation](evaluation-identity.md).
-That [stalled deterministic training](bugs/aborted-round-stalls-deterministic-fleet.md), so an update without noise may now also join a named round of the same model.
+That [stalled deterministic training](bugs/aborted-round-stalls-deterministic-fleet.md), so an update with a model and without noise may now also join a named round.

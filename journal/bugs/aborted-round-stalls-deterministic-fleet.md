@@ -6,7 +6,7 @@
 
 **Cause.** An update stayed in its round even if that round was aborted. No sum changes the model, so each device repeated its change and stayed out.
 
-**Fix.** Once a device has the certificate that its round released no set, the update [may join another round](../../spec/device.md#uploads-that-no-sum-holds) of the same model. At most one sum then holds it, as before.
+**Fix.** Once a device has the certificate that its round released no set, the update [may join another round](../../spec/device.md#uploads-that-no-sum-holds). At most one sum then holds it, as before.
 `submit` fetches that outcome only when it would refuse the update for a later round that the caller names. A call that names no round may be a rerun, and still gets `UpdateReused`. A phone's job has the outcome from its check of that round.
 
 This was [rejected earlier](../budget-refunds.md#whether-the-update-is-freed-too), since a false abort after a revert of the replicas' memory would put an update into two sums. But an aggregator gains nothing that it lacked:
@@ -14,6 +14,7 @@ it can accept any upload and answer 413, and the same certificate already frees 
 
 | Other option | Obstacle |
 |---|---|
+| Free it only for the same model digest | This was the first fix. Flower's digest covers the number of its round, so its nodes still stayed out. |
 | Send zero again | It restores the leak |
 | The trainer changes the model's digest | The change is still the same, and is recognized by its tensors |
 | The trainer perturbs the model | Two sums of nearly equal changes reveal a device that is in only one, and no certificate guards that |
@@ -24,5 +25,6 @@ Only the last keeps the update private, so no fix exists for that case.
 
 **Cost.** One request for an outcome, of at most 15 s, before the refusal of a repeated change. No stored format changes.
 
-**Test.** `test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum`, and in `onesum-client` `tensors_of_an_aborted_round_join_one_more_named_round_of_their_model` and the three tests after it.
+**Test.** `test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum`, and in `onesum-client` `tensors_of_an_aborted_round_join_one_more_named_round` and the four tests after it.
+`test_the_manual_s_device_sends_no_zero_update_in_place_of_a_repeated_one` relied on an aborted first round, and now has a published one.
 `deterministic_training_joins_the_round_after_a_lost_sum` is expected to fail.

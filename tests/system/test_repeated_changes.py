@@ -17,15 +17,20 @@ def test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its
 ):
     schema = onesum.Schema(TENSORS, clip=1, clip_norm=1, max_weight=1, noise_multiplier=0)
     deployment = create_deployment(schema=schema).start_service()
-    devices, model = deployment.enroll_devices(1000), onesum.ModelFile(TENSORS)
+    devices = deployment.enroll_devices(1000)
+    # Flower gives each round other settings.
+    models = {
+        round_number: onesum.ModelFile(TENSORS, settings=settings)
+        for round_number, settings in enumerate(["first", "first", "second", "second"], 1)
+    }
     trainer_key = deployment.directory / "authority/trainer.key"
     client = onesum.Client(deployment.trust_path, deployment.urls, trainer_key=trainer_key)
-    for round_number in range(1, 5):
+    for round_number, model in models.items():
         client.publish_model(round_number, model)
 
     def submit_change(round_number, device):
         change = {"weight": TENSORS["weight"] + 0.1}
-        update = schema.encode(change, weight=1, device=device, model=model)
+        update = schema.encode(change, weight=1, device=device, model=models[round_number])
         client.submit(device, update, round_number=round_number)
 
     def run_round(round_number, members):

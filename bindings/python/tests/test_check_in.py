@@ -7,6 +7,7 @@ import runpy
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest.mock import MagicMock
@@ -128,11 +129,19 @@ def test_the_manual_s_device_sends_no_zero_update_in_place_of_a_repeated_one(
     cluster: onesum.LocalCluster, device: onesum.Device, sample: dict[str, Any]
 ) -> None:
     client = MagicMock(wraps=cluster.client, wait_for_upload_time=MagicMock())
-    # The abort of round 1 frees the change only for a round of the same model.
-    cluster.client.publish_model(2, onesum.ModelFile(TENSORS, settings="other"))
-    for round_number, member_count in [(1, 1), (2, 0)]:
+    cluster.client.publish_model(2, MODEL)
+    change = {"weight": TENSORS["weight"]}
+
+    def submit_change(member: onesum.Device) -> None:
+        update = SCHEMA.encode(change, weight=1, device=member, model=MODEL)
+        cluster.client.submit(member, update, round_number=1)
+
+    # An abort of round 1 would free the change.
+    with ThreadPoolExecutor(50) as pool:
+        list(pool.map(submit_change, cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)))
+    for round_number, member_count in [(1, onesum.MIN_MEMBER_COUNT + 1), (2, 0)]:
         while client.submit.call_count < round_number:
-            sample["join_round"](client, SCHEMA, device, lambda *_: {"weight": TENSORS["weight"]})
+            sample["join_round"](client, SCHEMA, device, lambda *_: change)
         cluster.close_round()
         assert cluster.client.fetch_result(round_number, timeout=120).member_count == member_count
 

@@ -221,7 +221,7 @@ impl Client {
                     || !open_round.is_some_and(|round| first.is_in_round(round.descriptor_digest()))
                 {
                     // An abort frees the update for the named round. The caller starts again if the history changes.
-                    if first.is_exact_update_of(model_digest)
+                    if first.is_exact_training_result()
                         && options.round.is_some_and(|round| round > first.round)
                         && open_round.is_some_and(|round| round.number() > first.round)
                     {

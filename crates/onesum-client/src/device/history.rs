@@ -3,7 +3,7 @@
 //! Two sums over the same updates, less one, reveal that one. A server can include an update and
 //! report a failure, so the rule holds from the moment an upload is prepared, whatever any reply
 //! says. Attempts are never removed. Only a certificate can [void](AttemptStatus::Void) one, or
-//! let its update join another round of the same model.
+//! let its update join another round that the caller names.
 //!
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
@@ -78,16 +78,15 @@ impl Attempt {
         self.status == AttemptStatus::Void && !self.is_repeated
     }
 
-    /// Whether this attempt has no noise and names `model_digest`, so that deterministic training for another
-    /// round of that model repeats its update.
-    pub(crate) fn is_exact_update_of(&self, model_digest: ModelDigest) -> bool {
-        self.zcdp.is_none() && self.model_digest == model_digest && !is_no_model(&model_digest)
+    /// Whether the update has no noise and names a model, so that deterministic training can repeat it.
+    pub(crate) fn is_exact_training_result(&self) -> bool {
+        self.zcdp.is_none() && !is_no_model(&self.model_digest)
     }
 
-    /// Whether the update may join another round of `model_digest`, since no released set holds it. An abort
-    /// changes no model, so a device with deterministic training would otherwise never join again.
-    fn is_freed_for(&self, model_digest: ModelDigest) -> bool {
-        self.status == AttemptStatus::Refunded && self.is_exact_update_of(model_digest)
+    /// Whether the update may join a round that the caller names, since no released set holds it. An abort
+    /// changes no weights, so a device with deterministic training would otherwise never join again.
+    fn is_freed_for_named_round(&self) -> bool {
+        self.status == AttemptStatus::Refunded && self.is_exact_training_result()
     }
 
     pub(crate) fn get_hashes(&self) -> UpdateHashes {
@@ -175,7 +174,7 @@ impl History {
                 // That attempt sent nothing of the update. Without noise, it is all that links the two.
                 true if attempt.zcdp.is_some() => {}
                 false if is_same_round => earlier.check_model(attempt.model_digest)?,
-                false if earlier.is_freed_for(attempt.model_digest) => {}
+                false if earlier.is_freed_for_named_round() => {}
                 _ => {
                     return Err(ClientError::UpdateReused {
                         round: earlier.round,
@@ -249,15 +248,14 @@ impl History {
                 in_named_round.find(|attempt| attempt.get_source_hash() == Digest::default())
             }
             _ => {
-                let is_freed = |attempt: &Attempt| attempt.is_freed_for(update.model_digest);
                 let list_attempts = || self.list_attempts_of(update.hashes);
                 // A freed attempt may have a receipt, which only a caller that names its round asks for.
                 in_named_round
                     .find(|attempt| {
-                        (attempt.is_freed() || is_freed(attempt))
+                        (attempt.is_freed() || attempt.is_freed_for_named_round())
                             && attempt.get_hashes().overlaps(update.hashes)
                     })
-                    .or_else(|| list_attempts().find(|attempt| !is_freed(attempt)))
+                    .or_else(|| list_attempts().find(|attempt| !attempt.is_freed_for_named_round()))
                     // A call that names no round may be a rerun.
                     .or_else(|| list_attempts().last().filter(|_| named_round.is_none()))
             }

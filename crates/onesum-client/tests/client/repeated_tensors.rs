@@ -448,7 +448,7 @@ impl Phone {
 }
 
 #[tokio::test(start_paused = true)]
-async fn tensors_of_an_aborted_round_join_one_more_named_round_of_their_model() {
+async fn tensors_of_an_aborted_round_join_one_more_named_round() {
     let phone = Phone::with_saved_update().await;
     phone.mock.abort_round();
     phone.mock.abort_round();
@@ -461,22 +461,30 @@ async fn tensors_of_an_aborted_round_join_one_more_named_round_of_their_model() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn tensors_of_an_aborted_round_join_no_unnamed_round_and_none_of_another_model() {
+async fn tensors_of_an_aborted_round_join_a_named_round_of_another_model_and_no_unnamed_one() {
     let (phone, other_model) = (Phone::with_saved_update().await, ModelDigest([2; 32]));
     phone.mock.abort_round();
     (phone.mock.state.lock().models).insert(RoundNumber(2), other_model);
-    assert_eq!(phone.repeat_update(Some(2), other_model).await, Err(1));
-    phone.mock.abort_round();
-    assert_eq!(phone.repeat_update(None, MODEL).await, Err(1));
-    // The device now has the outcome.
-    assert_eq!(phone.repeat_update(Some(3), MODEL).await, Ok(3));
+    assert_eq!(phone.repeat_update(None, other_model).await, Err(1));
+    assert_eq!(phone.repeat_update(Some(2), other_model).await, Ok(2));
     phone.mock.abort_round();
     let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
-    (client.fetch_outcome(RoundNumber(3), Wait::UntilFinal).await).unwrap();
-    assert_eq!(phone.repeat_update(None, MODEL).await, Err(3));
-    let round = (phone.mock.fixture.derive_round(RoundNumber(4))).with_model(other_model);
-    let update = phone.encode_for_model(0.1, 1, Model::Digest(other_model));
-    let result = prepare_upload(&phone.file, &round, &update).map(drop);
+    (client.fetch_outcome(RoundNumber(2), Wait::UntilFinal).await).unwrap();
+    assert_eq!(phone.repeat_update(None, MODEL).await, Err(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tensors_without_a_model_stay_in_an_aborted_round() {
+    let phone = Phone::new(0.0);
+    let submit_update = |round| phone.submit_update(Some(round), phone.encode_update(0.1, 1));
+    submit_update(1).await.unwrap();
+    phone.mock.abort_round();
+    let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
+    (client
+        .fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal)
+        .await)
+        .unwrap();
+    let result = submit_update(2).await;
     assert!(
         matches!(result, Err(ClientError::UpdateReused { .. })),
         "{result:?}"
