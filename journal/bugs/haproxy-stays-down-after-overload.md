@@ -42,7 +42,8 @@ The CPU time of each process, HAProxy's counters and a profile showed two causes
 
 A handshake cost 4 ms here, of which 84% was in libcrypto. This host's OpenSSL prefers P-384. The config leaves the choice of groups to the host, since a cheaper one only raises the rate at which the same happens.
 
-**Second fix.** Both bounds are now half of the handshakes that the thread has finished in the last second, and at least 32. So a queue takes about half a second, at any speed above 64 handshakes a second.
+**Second fix.** Both bounds now follow the handshakes that the thread has finished in the last second, and are at least 32. The bound for requests is half of that rate, and the one for devices three quarters.
+The rows with new bounds in the next table had half for both.
 
 In these runs the balancer had one core, and the generator three others. The host's load average was 170 to 1,000, which changed a core's speed by a third. Each row is one run, and none checked its sums.
 
@@ -58,11 +59,22 @@ In these runs the balancer had one core, and the generator three others. The hos
 
 On the first script's four cores, which were saturated before the pause, the new bounds gave 158; 122, 124, 92, 146, 137, 175, with all servers up. The earlier ones gave 186; 109, 77, 48, 130, 81, 54, with as few as two.
 
-**Cost.** None of these was measured.
+**Half was too little for slow links.** Of 150 connections a second that each finished their handshake after 0.6 s, one thread took 53, and the earlier config all. With 0.3 s, or with a tenth at 0.1 s, it took 147 to 150.
+With three quarters it took 128 in the second 5 s. That share also recovered, with all servers up from 5 s:
+
+| Three quarters for devices | Share of its core before | Receipts a second: before; in each 10 s after |
+|---|--:|---|
+| One thread | 59% | 173; 179, 297, 286, 254, 289, 280 |
+| Three threads | 55% | 142; 289, 363, 222, 150, 145, 154 |
+| Four threads | 82% | 201; 341, 522, 364, 206, 204, 212 |
+| Four threads with half, run at the same time | 79% | 199; 222, 278, 147, 297, 332, 312 |
+
+**Cost.**
 
 - An idle thread closes the part of a burst that exceeds 32 connections, instead of 128. Those devices retry after 0.1 s.
-- A rate grows only while the fastest devices need under 0.5 s for a handshake. If all need 0.6 s, a thread takes 53 connections a second, instead of 213. With faster devices, it no longer has a highest rate.
+- A rate grows only while the fastest devices need under 0.75 s for a handshake. If all need 1 s, a thread should take 32 connections a second, instead of 128. With faster devices, it no longer has a highest rate.
 - An aggregator that drops packets counts towards the second bound until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too.
+  With one of three paused at 135 phones a second, the new bound refused none.
 - A saturated balancer closes about eight connections for each that it takes. That was about 2% of its time here, and is more where handshakes are cheaper.
 
 **Rejected.**
