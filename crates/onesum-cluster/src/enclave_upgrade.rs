@@ -20,10 +20,11 @@ use onesum_transport::build_client;
 use tokio::time::sleep;
 
 use crate::chain_file::read_chain;
-use crate::files::{Mode, replace_files};
+use crate::files::{Mode, make_absolute, read_toml, replace_files};
 use crate::host_update::RESTART_TIMEOUT;
 use crate::ledger_connection::POLL_INTERVAL;
 use crate::replica_inspection::inspect_each_replica;
+use crate::spec::DeploymentSpec;
 use crate::topology::Placement;
 use crate::{ClusterError, Deployment, LinkOptions, Role, layout};
 
@@ -165,6 +166,26 @@ impl Deployment {
 
     pub(crate) fn add_measurement(&mut self, binary: &[u8]) {
         MeasurementChange::Add.apply_to(&mut self.trust.measurements, Digest::hash_bytes(binary));
+    }
+}
+
+/// Fails if the deployment file and a replica's binary in `host_directory` are both of release 0.5.0, which could not
+/// use a ledger that this release has filled. An empty ledger shows no release, and either file alone may be outdated.
+pub fn require_migrated_host(host_directory: &Path) -> Result<(), ClusterError> {
+    let path = (host_directory.join(layout::AUTHORITY_DIRECTORY)).join(layout::DEPLOYMENT_FILE);
+    // A separate host has no such file, and a node's user may not read it.
+    let Ok(spec) = read_toml::<DeploymentSpec>(&path) else {
+        return Ok(());
+    };
+    let has_earlier_binary = spec.topology.select_nodes(Role::Enclave).any(|node| {
+        let path = (node.resolve_directory(host_directory)).join(layout::ENCLAVE_BINARY_FILE);
+        path.exists() && read_compatible_binary(&path).is_err()
+    });
+    match spec.is_of_release_0_5() && has_earlier_binary {
+        true => Err(ClusterError::MigrationRequired(make_absolute(
+            host_directory,
+        )?)),
+        false => Ok(()),
     }
 }
 

@@ -81,7 +81,7 @@ pub use cluster::Cluster;
 pub use confinement::{AccessPolicy, Confinement, WritableDirectories, confine_node};
 pub use delegates::list_aggregator_urls;
 pub use deployment::Deployment;
-pub use enclave_upgrade::MeasurementChange;
+pub use enclave_upgrade::{MeasurementChange, require_migrated_host};
 pub use enrolment::Enroller;
 pub use enrolment_servers::{DEFAULT_DELEGATION_DAYS, DelegationReport};
 pub use error::ClusterError;

@@ -7,7 +7,7 @@ use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
 use onesum_quorum::QuorumError;
 use onesum_storage::StoreId;
 
-const RETURN_TO_0_5: &str = "The ledger is unchanged. Install release 0.5.0 again, give the replicas its binary with its `onesum upgrade-enclave DIR --activate`, and run its `onesum recover`";
+const RETURN_TO_0_5: &str = "The ledger is unchanged. Install release 0.5.0 again, give the replicas its binary with its `onesum upgrade-enclave DIR --activate`, and run its `onesum recover`. If this release has restored the ledger, first empty that, and restore it with release 0.5.0";
 
 /// Why a migration was refused.
 #[derive(Debug, thiserror::Error)]

@@ -62,6 +62,7 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
         store_addresses: arguments.store_addresses,
     };
     let access: ClusterAccess = arguments.aggregator.load_config()?;
+    onesum_cluster::require_migrated_host(Path::new(".."))?;
     let plan_path = Path::new(StoragePlan::FILE_NAME);
     if options.store_addresses.is_empty() && plan_path.exists() {
         let stores = StoragePlan::load(plan_path)?.stores.into_iter();

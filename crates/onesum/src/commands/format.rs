@@ -27,6 +27,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let access: ClusterAccess = arguments.aggregator.load_config()?;
+    onesum_cluster::require_migrated_host(Path::new(".."))?;
     let plan = StoragePlan::load(Path::new(StoragePlan::FILE_NAME))?;
     let cluster_id = ClusterId::generate(&mut rand::rng());
     let status = runtime::block_on(async {

@@ -298,6 +298,18 @@ fn a_migration_after_a_return_to_the_old_release_adds_another_measurement() {
         .expect_success("upgrade-enclave task --retire");
 }
 
+#[test]
+fn a_lost_ledger_of_the_old_release_is_neither_restored_nor_formatted() {
+    let workspace = &extract_release("local").workspace;
+    empty_directory(&workspace.resolve("task/storage/ledger"));
+    let expected = hash_files(workspace);
+    for command in ["restore backup", "format"] {
+        workspace.expect_failure(&format!("{command} {CONFIG_ARGUMENT}"), 1, "onesum migrate");
+    }
+    expect_refusal(workspace, "", 1, "restore a lost ledger with it");
+    assert_eq!(hash_files(workspace), expected);
+}
+
 /// A recovery cannot add a binary to the roster, so only release 0.5.0 could end this halt.
 #[test]
 fn replicas_without_a_quorum_leave_the_ledger_to_the_old_release() {
