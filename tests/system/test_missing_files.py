@@ -382,6 +382,24 @@ def test_a_backup_that_fails_after_pruning_commitments_still_restores(create_dep
     deployment.run_admin("restore", deployment.backup)
 
 
+def test_a_restore_gives_an_ended_task_no_expired_commitments(start_deployment):
+    deployment = start_deployment()
+    deployment.create_task("german")
+    deployment.finish_rounds("german", 2)
+    deployment.run_admin("backup", deployment.backup)
+    # A blob's name has only its digest, so a member list can stand for a page.
+    [blobs] = deployment.backup.glob("tasks/*/blobs")
+    for number in 1, 2:
+        shutil.copytree(blobs / f"results/{number}", blobs / f"commitments/{number}/0")
+    deployment.finish_rounds("german", 11)
+    deployment.end_task("german")
+    assert deployment.fetch_json("catalogue/german")["last_round"] == 21
+
+    deployment.run_admin("restore", deployment.backup)
+    pages = [path for disk in deployment.list_disks() for path in disk.glob("**/commitments/*/0/*")]
+    assert {path.parents[1].name for path in pages} == {"2"}
+
+
 def test_repair_reports_a_lost_page_of_commitments(create_deployment):
     deployment = create_deployment().start_service()
     deployment.publish_round()

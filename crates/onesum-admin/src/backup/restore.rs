@@ -6,7 +6,7 @@ use std::sync::Arc;
 use onesum_protocol::{ModelDigest, RoundNumber, Witness};
 use onesum_quorum::{CertifiedState, VerifiedState};
 use onesum_state::StateError;
-use onesum_state::blobs::build_model_directory;
+use onesum_state::blobs::{build_model_directory, is_expired_commitment_page};
 use onesum_state::catalogue::{
     TaskRecord, import_records, list_deleted_tasks, list_missing_schemas, read_records,
 };
@@ -226,6 +226,10 @@ impl Admin {
         let mut names = directory.list_blobs().await?;
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
+        // No aggregator deletes the pages of a task that has ended since the backup.
+        if let Some(last) = record.last_outcome.as_ref().filter(|_| record.has_ended) {
+            names.retain(|name| !is_expired_commitment_page(name, last.statement.round().next()));
+        }
         let contents = copy_blobs(&directory.blobs, &blobs, names, async |_| Ok(false)).await?;
         let (mut record, first_retained_round) =
             (record.clone(), manifest.retention.first_retained_round);
