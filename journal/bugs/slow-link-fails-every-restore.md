@@ -10,5 +10,6 @@
 A retry with one blob at a time would only have lowered the threshold to about 17 Mbit/s. Detecting a stall needs the progress of an upload, which the S3 client does not report.
 
 **Cost.** A store that answers listings but never completes a write holds a command's write of 8 MB for 8 minutes instead of 11 s, if the command needs that store. A silent one takes 21 s. Nodes are unchanged.
+That wait is bounded, and loses nothing. Any shorter bound would fail the slowest links again, which a command cannot tell from such a store.
 
 **Test.** `a_command_waits_for_a_slow_write_only_while_its_store_answers` in `onesum-storage`. The script that showed the bug then wrote all 24 copies at 40 Mbit/s.
