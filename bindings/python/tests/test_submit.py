@@ -23,12 +23,18 @@ import onesum
 UPDATE = np.arange(DIMENSION, dtype=np.int32)
 
 
+def test_the_open_round_has_the_duration_of_its_task() -> None:
+    # Each close of the shared cluster lengthens its next round.
+    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
+        open_round = cluster.client.fetch_open_round()
+    assert 0 < open_round.remaining_seconds <= open_round.duration_seconds == ROUND_SECONDS
+
+
 def test_a_repeated_submission_returns_the_same_receipt(
     client: onesum.Client, device: onesum.Device
 ) -> None:
     open_round = client.fetch_open_round()
     assert open_round.is_selected(device)
-    assert 0 < open_round.remaining_seconds <= open_round.duration_seconds == ROUND_SECONDS
     assert client.fetch_receipt(open_round.round_number, device) is None
 
     receipt = client.submit(device, UPDATE)
