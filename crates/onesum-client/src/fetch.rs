@@ -227,6 +227,12 @@ impl Client {
             Err(error) if matches!(error.code(), Some(RoundInGap | NotFound)) => {
                 match Box::pin(self.confirm_pending_outcome(round)).await {
                     Err(loss) if matches!(loss.code(), Some(RoundInGap | OutcomeLost)) => Err(loss),
+                    // The URLs of the aggregators are caches too.
+                    Ok(_) if error.code() == Some(RoundInGap) => {
+                        let gap = Gap::find(&self.fetch_epochs().await?.task, round);
+                        Box::pin(self.record_gap(Err(gap.map_or(error, ClientError::RoundInGap))))
+                            .await
+                    }
                     _ => Err(error),
                 }
             }

@@ -90,6 +90,49 @@ async fn a_cached_outcome_of_a_lost_round_gives_its_gap() {
     }
 }
 
+/// Audits the published round 2 through URLs that have its outcome, but call its files part of a gap.
+async fn audit_round_with_files_in_gap(mock: &Arc<Mock>) -> Result<(), ClientError> {
+    mock.inject_always("/sum", Fault::Reject(ErrorCode::RoundInGap, None));
+    let client = mock.build_client(NODE_COUNT);
+    (client
+        .audit_round(RoundNumber(2), None, Wait::NonBlocking)
+        .await)
+        .map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_in_place_of_the_aggregators_give_only_a_verified_gap() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    let (with_gap, without_gap) = (mock.recover(0, 1), mock.recover(2, 1));
+    assert_eq!(
+        expect_gap(audit_round_with_files_in_gap(&with_gap).await),
+        (2, FIRST_ROUND)
+    );
+    let error = audit_round_with_files_in_gap(&without_gap)
+        .await
+        .unwrap_err();
+    assert!(matches!(error, ClientError::RequestsFailed(_)), "{error}");
+}
+
+/// Known issue: If a cache has the certificate of a published round that a recovery has lost, but not its files, a
+/// client without a device reports the round as aborted in the gap, as it does without the cache.
+/// Remedy: Empty the cache after a recovery from a backup. A device gets `outcome_lost`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_round_with_a_cached_certificate_of_publication_does_not_count_as_aborted() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    let error = audit_round_with_files_in_gap(&mock.recover(0, 1))
+        .await
+        .unwrap_err();
+    assert_eq!(
+        error.code(),
+        Some(ErrorCode::OutcomeLost),
+        "known issue: {error}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_yields_the_certificates_in_a_gap_and_skips_the_rest() {
     let mock = Mock::new(1);
