@@ -7,7 +7,7 @@
 **Cause.** An update stayed in its round even if that round was aborted. No sum changes the model, so each device repeated its change and stayed out.
 
 **Fix.** Once a device has the certificate that its round released no set, the update [may join another round](../../spec/device.md#uploads-that-no-sum-holds). At most one sum then holds it, as before.
-`submit` fetches that outcome only when it would refuse the update for a later round that the caller names. A call that names no round may be a rerun, and still gets `UpdateReused`. A phone's job has the outcome from its check of that round.
+`submit` fetches that outcome only when it would refuse the update for a later round that the caller names. A call that names no round may be a rerun, and still gets `UpdateReused`. A phone's job has the outcome from its check of that round, or [fetches it after a dropout](dropout-never-frees-phone-change.md).
 
 This was [rejected earlier](../budget-refunds.md#whether-the-update-is-freed-too), since a false abort after a revert of the replicas' memory would put an update into two sums. But an aggregator gains nothing that it lacked:
 it can accept any upload and answer 413, and the same certificate already frees that update. With reverted replicas it can also get two sums of the first round itself.
@@ -25,6 +25,6 @@ Only the last keeps the update private, so no fix exists for that case.
 
 **Cost.** One request for an outcome, of at most 15 s, before the refusal of a repeated change. No stored format changes.
 
-**Test.** `test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum`, and in `onesum-client` `tensors_of_an_aborted_round_join_one_more_named_round` and the four tests after it.
+**Test.** `test_a_repeated_change_joins_the_round_after_an_abort_and_no_round_after_its_sum`, and in `onesum-client` `tensors_of_an_aborted_round_join_one_more_named_round` and the tests after it.
 `test_the_manual_s_device_sends_no_zero_update_in_place_of_a_repeated_one` relied on an aborted first round, and now has a published one.
 `deterministic_training_joins_the_round_after_a_lost_sum` is expected to fail.

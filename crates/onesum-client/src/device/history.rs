@@ -167,7 +167,9 @@ impl History {
         if attempt.is_repeated {
             return Ok(());
         }
-        for earlier in self.list_attempts_of(attempt.get_hashes()) {
+        let linked_hashes = self.list_linked_hashes(attempt.get_hashes());
+        for earlier in (linked_hashes.into_iter()).flat_map(|hashes| self.list_attempts_of(hashes))
+        {
             let is_same_round =
                 (attempt.descriptor_digest).is_some_and(|digest| earlier.is_in_round(digest));
             match earlier.is_repeated {
@@ -184,6 +186,28 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    /// Lists `hashes`, and those of each freed attempt without noise that they lead to. Such an attempt may be all that
+    /// links encoded tensors to their plain values.
+    fn list_linked_hashes(&self, hashes: UpdateHashes) -> Vec<UpdateHashes> {
+        let is_link = |attempt: &&Attempt| {
+            (attempt.is_freed() || attempt.is_freed_for_named_round())
+                && attempt.zcdp.is_none()
+                && !attempt.is_evaluation
+        };
+        let (mut linked, mut index) = (vec![hashes], 0);
+        while let Some(&known) = linked.get(index) {
+            for link in self.0.iter().filter(is_link).map(Attempt::get_hashes) {
+                let is_listed =
+                    |other: &UpdateHashes| other.list_identifiers().eq(link.list_identifiers());
+                if link.overlaps(known) && !linked.iter().any(is_listed) {
+                    linked.push(link);
+                }
+            }
+            index += 1;
+        }
+        linked
     }
 
     /// Lists the attempts that were prepared from the same training result and are not void, oldest first.

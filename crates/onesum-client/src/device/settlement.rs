@@ -151,6 +151,12 @@ impl History {
                 {
                     Some(Evidence::Outcome { round })
                 }
+                // An abort frees this update, and a phone checks only the rounds of its receipts.
+                AttemptStatus::Prepared
+                    if round < pending_round && attempt.is_exact_training_result() =>
+                {
+                    Some(Evidence::Outcome { round })
+                }
                 // The app is about to repeat this update, so its outcome is worth a wait.
                 AttemptStatus::SizeRefused if round < open_round => {
                     Some(Evidence::Outcome { round })

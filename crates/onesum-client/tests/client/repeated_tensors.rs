@@ -474,6 +474,56 @@ async fn tensors_of_an_aborted_round_join_a_named_round_of_another_model_and_no_
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_aborted_attempt_still_links_tensors_to_their_values() {
+    for are_values_first in [true, false] {
+        let phone = Phone::with_saved_update().await;
+        let encode_update = |weight| phone.encode_for_model(0.1, weight, Model::Digest(MODEL));
+        phone.mock.abort_round();
+        let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
+        (client
+            .fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal)
+            .await)
+            .unwrap();
+        let prepare_update = |round, has_values| {
+            let round = (phone.mock.fixture.derive_round(RoundNumber(round))).with_model(MODEL);
+            match has_values {
+                true => prepare_upload(&phone.file, &round, &encode_update(1).values.to_vec()[..]),
+                false => prepare_upload(&phone.file, &round, &encode_update(2)),
+            }
+            .map(drop)
+        };
+        prepare_update(2, are_values_first).unwrap();
+        let result = prepare_update(3, !are_values_first);
+        assert!(
+            matches!(
+                result,
+                Err(ClientError::UpdateReused {
+                    round: RoundNumber(2),
+                    ..
+                })
+            ),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn a_training_result_without_a_receipt_needs_the_outcome_of_its_round() {
+    let phone = Phone::new(0.0);
+    let (fixture, round) = (&phone.mock.fixture, RoundNumber::FIRST);
+    let update = phone.encode_for_model(0.1, 1, Model::Digest(MODEL));
+    prepare_upload(
+        &phone.file,
+        &fixture.derive_round(round).with_model(MODEL),
+        &update,
+    )
+    .unwrap();
+    let (history, later) = (phone.file.load_history().unwrap(), RoundNumber(3));
+    let missing = history.list_missing_evidence(&fixture.trust.task, later, later, Duration::MAX);
+    assert_eq!(missing, [onesum_client::Evidence::Outcome { round }]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn tensors_without_a_model_stay_in_an_aborted_round() {
     let phone = Phone::new(0.0);
     let submit_update = |round| phone.submit_update(Some(round), phone.encode_update(0.1, 1));
