@@ -74,6 +74,7 @@ One simulated round had 1,000 members with Zipf words and changes of mean zero, 
 
 Such a mean was once applied whole, because the estimate may have measured a dense change of small updates, and removing that would stop the whole model. That guess was wrong once the residual existed.
 A steady change adds up there, and a model that has not moved gets the same change again. So the mean now enters the residual like any other, and a dense change of 0.8 of the formula's deviation is applied within four rounds.
+A change of varied magnitudes [waited about eight](bugs/adam-withholds-dense-change.md), so a row is also applied once three quarters of its floats have the sign of their residual.
 The exception was also erratic. The error alone puts one of 2,000,000 floats beyond five deviations in about two rounds of three, so chance decided whether every weight moved.
 
 ## What no rule can do

@@ -27,6 +27,9 @@ const UNCHANGED_CENTRAL_SHARE: f64 = 0.68;
 /// A share within one deviation below this shows that more than half of the floats have changed.
 const MAX_DENSE_CENTRAL_SHARE: f64 = 0.3;
 
+/// A share of floats above this that have the sign of their residual shows the same. The error alone gives a half.
+const MIN_DENSE_AGREEING_SHARE: f64 = 0.75;
+
 /// The median magnitude of a normal variable, in deviations.
 const MEDIAN_MAGNITUDE: f64 = 0.6745;
 
@@ -106,6 +109,13 @@ fn is_dense(central_count: f64, count: f64) -> bool {
     central_count < min_error_count.min(MAX_DENSE_CENTRAL_SHARE * count)
 }
 
+/// Whether so many of the `count` floats in a row have the sign of their residual that most must have changed. Unlike
+/// [`is_dense`], this needs no deviation, whose estimate includes a dense change.
+fn is_repeated(agreeing_count: f64, count: f64) -> bool {
+    let max_error_count = 0.5 * count + THRESHOLD_DEVIATION_COUNT / 2.0 * count.sqrt();
+    agreeing_count > max_error_count.max(MIN_DENSE_AGREEING_SHARE * count)
+}
+
 /// One tensor of a mean, and the standard deviation that large updates give its rounding error.
 pub(crate) struct RoundedChange<'a> {
     pub(crate) name: &'a str,
@@ -162,8 +172,9 @@ pub(crate) fn remove_rounding_error(
         let rows = (change.values.chunks_mut(row_length)).zip(residual_rows);
         for ((row, (residual_row, variance)), is_selected) in rows.zip(is_selected) {
             if is_selected {
-                take_small_floats(row, change.deviation, residual_row, variance);
-                return_changed_floats(row, residual_row, variance);
+                let agreeing_count =
+                    take_small_floats(row, change.deviation, residual_row, variance);
+                return_changed_floats(row, residual_row, variance, agreeing_count);
             }
         }
         residuals.insert(change.name.into(), residual);
@@ -195,20 +206,36 @@ impl RoundedChange<'_> {
     }
 }
 
-fn take_small_floats(row: &mut [f64], deviation: f64, residual: &mut [f64], variance: &mut f64) {
+/// Returns how many of those floats had the sign of their residual.
+fn take_small_floats(
+    row: &mut [f64],
+    deviation: f64,
+    residual: &mut [f64],
+    variance: &mut f64,
+) -> f64 {
+    let mut agreeing_count = 0.0;
     *variance += deviation * deviation;
     for (residual, value) in residual.iter_mut().zip(row) {
         if (*value / deviation).abs() <= THRESHOLD_DEVIATION_COUNT {
+            agreeing_count += f64::from(*residual * *value > 0.0);
             *residual += mem::take(value);
         }
     }
+    agreeing_count
 }
 
 /// Moves each float of `residual` beyond the threshold to `row`, or every float if the residual is dense.
-fn return_changed_floats(row: &mut [f64], residual: &mut [f64], variance: &mut f64) {
+fn return_changed_floats(
+    row: &mut [f64],
+    residual: &mut [f64],
+    variance: &mut f64,
+    agreeing_count: f64,
+) {
     let deviation = variance.sqrt();
     let central_values = (residual.iter()).filter(|&value| (value / deviation).abs() <= 1.0);
-    let returns_all = is_dense(central_values.count() as f64, residual.len() as f64);
+    let count = residual.len() as f64;
+    let returns_all =
+        is_dense(central_values.count() as f64, count) || is_repeated(agreeing_count, count);
     for (residual, value) in residual.iter_mut().zip(row) {
         if returns_all || (*residual / deviation).abs() > THRESHOLD_DEVIATION_COUNT {
             *value += mem::take(residual);

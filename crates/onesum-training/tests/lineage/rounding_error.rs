@@ -122,6 +122,27 @@ fn a_dense_change_that_nowhere_exceeds_the_error_moves_every_weight_within_four_
     assert!(mean_step > 0.8, "the mean step is {mean_step}");
 }
 
+/// Known issue: `FedAdam` applies a change late if it is no larger than the rounding error of updates of `clip_norm` and `max_weight`. Such weights train at about 60% of the speed that exact means give, and more slowly the further their change is below the actual error.
+/// Remedy: Lower `clip_norm` or `max_weight`, raise `value_bits`, or use `FedAvg`.
+#[test]
+#[should_panic(expected = "known issue: the change is late")]
+fn a_dense_change_that_nowhere_exceeds_the_error_moves_every_weight_at_once() {
+    let mean_step = compute_steps(&[1e-4; LENGTH]).iter().sum::<f64>() / LENGTH as f64;
+    assert!(mean_step > 0.8, "known issue: the change is late");
+}
+
+/// The change is over twice the actual error, and its magnitudes vary like those of an error.
+#[test]
+fn a_varied_dense_change_that_nowhere_exceeds_the_error_moves_its_weights_in_the_second_round() {
+    let magnitudes = [2e-5, 4e-5, 7e-5, 1.2e-4, 2e-4];
+    let signs = build_change(1.0, 1);
+    let change = Vec::from_iter((0..LENGTH).map(|index| signs[index] * magnitudes[index % 5]));
+    let steps = train_rounds(&[LENGTH], &change, 0.0, 2, |_| ());
+    let directed_steps = (steps.iter().zip(&signs)).map(|(step, sign)| step * sign);
+    let mean_step = directed_steps.sum::<f64>() / LENGTH as f64;
+    assert!(mean_step > 0.5, "the mean step is {mean_step}");
+}
+
 /// The change is 0.6 deviations of the error, so Adam's first step has its sign for 73% of the weights.
 #[test]
 fn a_dense_change_below_the_error_moves_its_tensor_beside_a_large_change() {

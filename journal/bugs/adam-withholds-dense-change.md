@@ -1,0 +1,13 @@
+# FedAdam withheld a dense change of twice the rounding error
+
+**Found by.** A model-run test of the fix for [a mean that nowhere exceeds the error](../rounding-error-under-adam.md#a-mean-that-nowhere-exceeds-the-error), on real processes.
+
+**How it showed.** Updates had 0.5% of `clip_norm`, and their mean was normally distributed, with 2.3 times the actual error. After five sums, the model had 4% of the progress of NumPy's Adam on the same means.
+
+**Cause.** The estimate of the error measured the change, and so did the residual's variance. A normal change then needed about eight rounds to count as dense. The fix's own test had one magnitude, which needs three.
+
+**Fix.** A row's residual is also applied once three quarters of its new floats have that residual's sign. The error alone gives a half, whatever its deviation, and a few changed floats add little. The same run now has 60% of that progress.
+
+**Still open:** such a change is applied in every second round at best. One mean [cannot tell it from the error](../rounding-error-under-adam.md#what-no-rule-can-do) of other updates, and applying that moved every untouched weight.
+
+**Test.** `a_varied_dense_change_that_nowhere_exceeds_the_error_moves_its_weights_in_the_second_round` in `onesum-training`, and the expected failure before it.
