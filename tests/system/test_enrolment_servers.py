@@ -45,9 +45,17 @@ def test_a_renewal_does_not_install_a_credential_of_a_retired_key(create_deploym
     )
 
 
+def test_a_refused_check_in_shows_a_device_that_its_issuer_is_retired(create_deployment):
+    deployment, enroll_device = start_service_with_later_key(create_deployment, True)
+    with pytest.raises(onesum.CredentialError):
+        deployment.create_client().check_in(enroll_device("new"))
+    with pytest.raises(onesum.OnesumError, match="retired"):
+        enroll_device("new")
+
+
 @pytest.mark.known_issue(
     "An enrolment server whose host has missed the update before `delegate-enrolment --retire` gives a device that has not seen the retirement a credential that aggregators refuse.",
-    "Run `update-host` on each server's host before `--retire`. After a refused upload, enrol the device again; it then rejects that server's reply.",
+    "Run `update-host` on each server's host before `--retire`. After a refused check-in or upload, enrol the device again; it then rejects that server's reply.",
 )
 def test_a_new_device_gets_a_usable_credential_or_an_error(create_deployment, has_trigger):
     deployment, enroll_device = start_service_with_later_key(create_deployment, has_trigger)

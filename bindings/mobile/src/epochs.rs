@@ -180,6 +180,13 @@ impl Participant {
                     cursor.refused_round = Some(selection.round);
                     Ok(())
                 }
+                // A schedule names no link. With the chain, the next enrolment rejects a retired issuer.
+                Err(error)
+                    if error.code() == Some(ErrorCode::InvalidCredential)
+                        && !cursor.has_fetched_epochs =>
+                {
+                    return Ok(self.request_epochs(&mut cursor));
+                }
                 Err(error) => Err(error),
             },
             ExtraRequest::Witness => {

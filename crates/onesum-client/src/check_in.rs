@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use onesum_protocol::api::{
-    CHECK_IN_MAX_AGE, CHECK_IN_PATH, build_model_file_path, build_reservation_path,
+    CHECK_IN_MAX_AGE, CHECK_IN_PATH, ErrorCode, build_model_file_path, build_reservation_path,
     compute_max_model_size,
 };
 use onesum_protocol::{Document, ModelDigest, RoundNumber};
@@ -60,7 +60,17 @@ impl Client {
                 reservation.to_bytes(),
             );
             let aggregators = client.begin_operation().await?;
-            if (aggregators.put(&path, body.into(), Selection::parse_reservation_reply)).await? {
+            let reply =
+                (aggregators.put(&path, body.into(), Selection::parse_reservation_reply)).await;
+            // A schedule names no link. With the chain, the next enrolment rejects a retired issuer.
+            if (reply.as_ref())
+                .is_err_and(|error| error.code() == Some(ErrorCode::InvalidCredential))
+                && let Ok(trust) = client.fetch_epochs().await
+                && !trust.task.accepts_credential(store.device().credential())
+            {
+                return Err(ClientError::ForeignCredential);
+            }
+            if reply? {
                 let selection = selection.subtract_age(fetched_at.elapsed(), options.training_time);
                 return Ok(CheckIn::Selected(selection));
             }

@@ -65,6 +65,29 @@ fn refused_reservation_selects_no_round_and_a_failed_one_is_repeated() {
 }
 
 #[test]
+fn a_reservation_with_an_invalid_credential_fetches_the_chain() {
+    let app = App::create();
+    let digest = ModelDigest::hash_model(FILE);
+    let rotated = (app.fixture).change_roster(None, |next| {
+        next.enrolment_key = onesum_protocol::SigningKey::generate()
+    });
+    assert!(!app.launch().needs_enrolment().unwrap());
+    let mut step = app.launch().check_in(Duration::ZERO, 1_250_000);
+    // Each URL gets two schedules, two reservations and one request for the chain.
+    for _ in 0..5 * app.config.urls.len() {
+        let request = expect_request(step);
+        let reply = match request.url.rsplit('/').next().unwrap() {
+            "reservation" => build_problem(ErrorCode::InvalidCredential),
+            "epochs" => build_reply(200, rotated.trust.task.to_chain().to_bytes()),
+            _ => build_reply(200, build_schedule(&app, Some(digest))),
+        };
+        step = app.reply(&request, reply);
+    }
+    assert_error!(step, InvalidCredential);
+    assert!(app.launch().needs_enrolment().unwrap());
+}
+
+#[test]
 fn wrong_model_from_a_cache_is_discarded_and_an_aggregator_serves_the_right_one() {
     let mut app = App::create();
     app.config.download_urls = vec![CACHE_URL.into()];
