@@ -10,4 +10,15 @@
 
 **Still open:** such a change is applied in every second round at best. One mean [cannot tell it from the error](../rounding-error-under-adam.md#what-no-rule-can-do) of other updates, and applying that moved every untouched weight.
 
+The tester then measured the progress, as a share of NumPy's on exact means:
+
+| Change, in actual errors | When such a mean was applied whole | Now |
+|--:|--:|--:|
+| 2.3 | 0.90 | 0.65 |
+| 1 | 0.76 | 0.29 |
+
+The fix stays, because the old bug was worse. It moved every untouched weight by a whole step in each such round, where this one costs time.
+At 2,000,000 floats, the old rule also withheld such a change by chance in two rounds of three.
+A sum can now leave the model unchanged more often. By the code, a fleet with deterministic training then stays out, which is [its known issue](aborted-round-stalls-deterministic-fleet.md).
+
 **Test.** `a_varied_dense_change_that_nowhere_exceeds_the_error_moves_its_weights_in_the_second_round` in `onesum-training`, and the expected failure before it.

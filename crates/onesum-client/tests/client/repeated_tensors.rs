@@ -568,7 +568,7 @@ async fn tensors_stay_in_an_aborted_round_that_has_released_its_sum() {
     assert_eq!(repeat_update_after_release().await, Err(1));
 }
 
-/// Known issue: Without noise, a device with deterministic training cannot repeat a change that a sum may hold. If the model stays the same, as after a recovery or an abort that follows the release of a sum, a fleet of such devices can stay under the floor indefinitely.
+/// Known issue: Without noise, a device with deterministic training cannot repeat a change that a sum may hold. If the model stays the same, as after a recovery, an abort that follows the release of a sum, or a sum that moves no weight, a fleet of such devices can stay under the floor indefinitely.
 /// Remedy: Make training random, for example by sampling the batches anew in each round.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the device stays out")]

@@ -122,7 +122,7 @@ fn a_dense_change_that_nowhere_exceeds_the_error_moves_every_weight_within_four_
     assert!(mean_step > 0.8, "the mean step is {mean_step}");
 }
 
-/// Known issue: `FedAdam` applies a change late if it is no larger than the rounding error of updates of `clip_norm` and `max_weight`. Such weights train at about 60% of the speed that exact means give, and more slowly the further their change is below the actual error.
+/// Known issue: `FedAdam` applies a change late if it is no larger than the rounding error of updates of `clip_norm` and `max_weight`. Such weights train more slowly than with exact means: at about 65% of the speed if their change is twice the actual error, and at 30% if it equals that error.
 /// Remedy: Lower `clip_norm` or `max_weight`, raise `value_bits`, or use `FedAvg`.
 #[test]
 #[should_panic(expected = "known issue: the change is late")]
