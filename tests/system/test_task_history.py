@@ -12,6 +12,7 @@ from deployment import (
     FIRST_RECOVERED_ROUND,
     TIMEOUT_SECONDS,
     Deployment,
+    PromiseViolation,
     empty_directory,
     find_commands,
 )
@@ -464,3 +465,33 @@ def test_a_change_is_refused_if_a_recovery_would_rely_on_an_unwritable_history(s
         with pytest.raises(onesum.FileError, match="cannot record a change"):
             client.retire_task("german")
     assert list_task_states(deployment)["german"] == "active"
+
+
+@pytest.mark.known_issue(
+    "If the ledger and three of four replicas are lost, an aggregator that starts after `recover` knows of the revocations and settings since the backup only once the surviving replica answers it. Until then a revoked device can upload, and such a setting can be lost.",
+    "Keep the aggregators stopped until the `restore` after the recovery has succeeded. Repeat each `revoke` and `configure` since the backup.",
+)
+def test_an_aggregator_refuses_a_device_whose_revocation_only_a_silent_survivor_has(
+    start_deployment, has_trigger
+):
+    deployment = start_deployment()
+    deployment.run_admin("backup", deployment.backup)
+    [device] = deployment.enroll_devices(1)
+    # Each of the other replicas then has the mark of the revocation.
+    deployment.stop_nodes("enclave-0")
+    deployment.run_admin("revoke", device.id)
+    deployment.stop_nodes()
+    deployment.erase_data("enclave-0", "enclave-1", *["enclave-2"] * has_trigger)
+    deployment.start_nodes("enclave")
+    deployment.lose_storage()
+    deployment.run_admin("restore", deployment.backup)
+    deployment.run("recover", deployment.directory)
+
+    deployment.stop_nodes("enclave-3")
+    deployment.start_nodes("aggregator")
+    if not has_trigger:
+        deployment.wait_until_unready("onesum restore")
+        return
+    deployment.wait_until_ready()
+    deployment.create_client().submit(device, [1] * DIMENSION)
+    raise PromiseViolation("the revoked device has a receipt")

@@ -94,8 +94,34 @@ impl Admin {
         Err(StateError::LedgerContended.into())
     }
 
+    /// Returns the revocations or the map that a recovered ledger lacks, by the mark of any replica that answers.
+    /// [`Self::verify_ledger`] asks only a quorum, which after a recovery can omit the only replica with a mark.
+    pub async fn find_loss_before_recovery(&self) -> Option<LedgerMismatch> {
+        let find_mismatch = async {
+            let marks = self.open_marks().await?;
+            if marks.read_head().await?.links.count_recoveries() == 0 {
+                return Ok(None);
+            }
+            let mut held_marks = fetch_marks(&marks).await?;
+            let states = (0..).zip(marks.quorum.probe_replicas().await);
+            held_marks
+                .extend(states.filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark))));
+            Ok::<_, AdminError>(marks.find_mismatch(&held_marks).await?)
+        };
+        // The caller's verification reports any other failure.
+        (find_mismatch.await.ok()?).filter(|mismatch| {
+            matches!(
+                mismatch,
+                LedgerMismatch::LostRevocations(_) | LedgerMismatch::LostMap(_)
+            )
+        })
+    }
+
     /// If the ledger is the task's, has the replicas record it as it is. Returns `false` if it needs an activation.
     pub(crate) async fn finish_activation(&self) -> Result<bool> {
+        if self.find_loss_before_recovery().await.is_some() {
+            return Ok(false);
+        }
         let result = async { self.verify_ledger().await?.persist_restored_records().await };
         match result.await {
             Err(AdminError::State(StateError::LedgerMismatch(

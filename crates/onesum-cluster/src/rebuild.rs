@@ -5,7 +5,6 @@ use std::path::Path;
 use onesum_admin::{Admin, AdminError, BackupManifest, RestoreOptions, RestoreReport, StoreChange};
 use onesum_quorum::LinkRequest;
 use onesum_state::ledger::{Head, LedgerTrust};
-use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, Ledger};
 
 use crate::owners::read_request;
@@ -138,12 +137,9 @@ impl Deployment {
 
 /// Fails with the remedy if surviving replicas have recorded revocations that the backup lacks. It accepts no loss.
 async fn activate_recovered_ledger(admin: &Admin) -> Result<(), ClusterError> {
-    let Err(AdminError::State(StateError::LedgerMismatch(
-        LedgerMismatch::LostRevocations(_) | LedgerMismatch::LostMap(_),
-    ))) = admin.verify_ledger().await
-    else {
+    if admin.find_loss_before_recovery().await.is_none() {
         return Ok(());
-    };
+    }
     let ledger_id = admin.read_map().await?.ledger_id;
     match admin.activate(&ledger_id, Default::default()).await {
         Err(AdminError::RevocationsLost(lost_count)) => Err(ClusterError::BackupLacksRevocations {

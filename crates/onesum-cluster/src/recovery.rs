@@ -75,9 +75,7 @@ async fn wait_for_outdated_base(admin: &Admin, request: &LinkRequest) {
 /// Activates the recovered ledger if surviving replicas have marked a later map, as they have after a format.
 /// No store can join before that. The activation accepts no loss, and the recovery has excluded every other ledger.
 async fn activate_outdated_map(admin: &Admin) -> Result<(), AdminError> {
-    if let Err(AdminError::State(StateError::LedgerMismatch(LedgerMismatch::LostMap(_)))) =
-        admin.verify_ledger().await
-    {
+    if let Some(LedgerMismatch::LostMap(_)) = admin.find_loss_before_recovery().await {
         let ledger_id = admin.read_map().await?.ledger_id;
         (admin.activate(&ledger_id, ActivationOptions::default())).await?;
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onesum_admin::ConfigurationChange;
+use onesum_admin::{ActivationOptions, AdminError, ConfigurationChange};
 use onesum_enclave::message::{Call, Request};
-use onesum_protocol::Document;
+use onesum_protocol::{DeviceId, Document};
 use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
 use onesum_storage::testing::FaultInjector;
 use tokio::sync::watch;
@@ -50,4 +50,45 @@ async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before
     let ledger = admin.verify_ledger().await.unwrap();
     let (result, ()) = tokio::join!(ledger.configure(change), replace_disk);
     assert_eq!(result.unwrap(), deployment.read_agreed_map().await);
+}
+
+/// Answers after every other replica.
+struct SlowLink(Arc<dyn ReplicaLink>);
+
+#[async_trait::async_trait]
+impl ReplicaLink for SlowLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        sleep(Duration::from_millis(300)).await;
+        self.0.send_request(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_after_a_recovery_finds_the_revocation_that_only_a_slow_replica_has_marked() {
+    let deployment = Deployment::start().await;
+    let (snapshot, admin) = (deployment.ledger.create_snapshot(), deployment.connect());
+    let ledger = admin.verify_ledger().await.unwrap();
+    ledger.revoke_devices(&[DeviceId([7; 16])]).await.unwrap();
+    let lost_replicas = &deployment.enclave.replicas[1..];
+    lost_replicas.iter().for_each(|replica| replica.stop());
+    lost_replicas.iter().for_each(|replica| replica.wipe());
+    deployment.ledger.restore_snapshot(&snapshot);
+    deployment.recover().await;
+
+    let mut links = deployment.enclave.to_links();
+    links[0] = Arc::new(SlowLink(links[0].clone()));
+    let admin = deployment.connect_through(&FaultInjector::new(), links);
+    let report = admin.restore(build_restore_options()).await.unwrap();
+    let ledger_id = report.replaced_ledger_id.unwrap();
+    let result = admin.activate(&ledger_id, Default::default()).await;
+    assert!(
+        matches!(result, Err(AdminError::RevocationsLost(1))),
+        "{result:?}"
+    );
+    let options = ActivationOptions {
+        accepts_lost_revocations: true,
+        ..Default::default()
+    };
+    assert!(admin.activate(&ledger_id, options).await.unwrap());
+    deployment.read_agreed_map().await;
 }
