@@ -301,7 +301,7 @@ impl Lineage {
                 );
                 return self.record_skip(py, step, reason);
             }
-            let download = separate_file_gap(&client, round, client.download_sum(&outcome));
+            let download = separate_gap(client.download_sum(&outcome));
             match block_on(py, separate_loss(download))? {
                 Ok(Ok(bytes)) => sum = Some(bytes),
                 Ok(Err(gap)) => return self.record_gap(py, &client, gap),
@@ -317,7 +317,7 @@ impl Lineage {
         }
         // Without its list, the round counts against every device's privacy.
         if py.detach(|| self.0.lock().needs_members(&outcome))
-            && let download = separate_file_gap(&client, round, client.download_members(&outcome))
+            && let download = separate_gap(client.download_members(&outcome))
             && let Ok(Ok(list)) = block_on(py, separate_loss(download))?
         {
             (py.detach(|| self.0.lock().store_members(&outcome, &list))).into_py_result()?;
@@ -397,22 +397,6 @@ impl Lineage {
             skip_reason: Some(reason),
             ..step
         })
-    }
-}
-
-/// Separates the gap that has a file of `round` from the errors of `download`. A cache can keep the outcome of a round
-/// that a recovery has lost.
-async fn separate_file_gap<T>(
-    client: &onesum_client::Client,
-    round: RoundNumber,
-    download: impl Future<Output = Result<T, ClientError>>,
-) -> Result<Result<T, Gap>, ClientError> {
-    match download.await {
-        Err(error) if error.code() == Some(ErrorCode::RoundInGap) => {
-            let gap = Gap::find(&client.fetch_epochs().await?.task, round);
-            gap.map(Err).ok_or(error)
-        }
-        result => result.map(Ok),
     }
 }
 

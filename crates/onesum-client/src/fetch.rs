@@ -227,8 +227,8 @@ impl Client {
             Err(error) if matches!(error.code(), Some(RoundInGap | NotFound)) => {
                 match Box::pin(self.confirm_pending_outcome(round)).await {
                     Err(loss) if matches!(loss.code(), Some(RoundInGap | OutcomeLost)) => Err(loss),
-                    // The URLs of the aggregators are caches too.
-                    Ok(_) if error.code() == Some(RoundInGap) => {
+                    // The URLs of the aggregators are caches too. One that is only unavailable may have the file.
+                    Ok(_) if self.is_gap_unanimous(&error) => {
                         let gap = Gap::find(&self.fetch_epochs().await?.task, round);
                         Box::pin(self.record_gap(Err(gap.map_or(error, ClientError::RoundInGap))))
                             .await
@@ -238,6 +238,13 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    /// Whether every aggregator has answered `round_in_gap`.
+    fn is_gap_unanimous(&self, error: &ClientError) -> bool {
+        matches!(error, ClientError::RequestsFailed(failures)
+            if failures.len() == self.aggregators.urls().len()
+                && failures.iter().all(|failure| failure.error.code() == Some(ErrorCode::RoundInGap)))
     }
 
     /// Calls `fetch` with the device's witness, and adds the outcome of `round` to that.

@@ -115,6 +115,18 @@ async fn caches_in_place_of_the_aggregators_give_only_a_verified_gap() {
     assert!(matches!(error, ClientError::RequestsFailed(_)), "{error}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_url_s_gap_for_a_file_does_not_outweigh_another_url_s_outage() {
+    for outage_pattern in ["node0 /sum", "node1 /sum", "node2 /sum"] {
+        let mock = Mock::new(PUBLISHED_DIMENSION);
+        mock.publish_results();
+        let recovered = mock.recover(0, 1);
+        recovered.inject_always(outage_pattern, Fault::Reject(ErrorCode::Overloaded, None));
+        let error = audit_round_with_files_in_gap(&recovered).await.unwrap_err();
+        assert!(error.is_outage(), "{outage_pattern}: {error}");
+    }
+}
+
 /// Known issue: If a cache has the certificate of a published round that a recovery has lost, but not its files, a
 /// client without a device reports the round as aborted in the gap, as it does without the cache.
 /// Remedy: Empty the cache after a recovery from a backup. A device gets `outcome_lost`.
