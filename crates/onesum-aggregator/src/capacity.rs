@@ -20,13 +20,20 @@ const MAX_BUDGET_STEP_COUNT: u64 = 1 << 16;
 pub struct TaskDemand<'a> {
     file_trust: &'a Trust,
     trusts: Vec<Trust>,
+    ended_trusts: Vec<Trust>,
 }
 
 impl<'a> TaskDemand<'a> {
     /// `file_trust` is that of the trust file, and `records` are those of the ledger.
-    pub fn new<'b>(file_trust: &'a Trust, records: impl Iterator<Item = &'b TaskRecord>) -> Self {
-        let trusts = list_running_tasks(file_trust, records);
-        Self { file_trust, trusts }
+    pub fn new<'b>(
+        file_trust: &'a Trust,
+        records: impl Iterator<Item = &'b TaskRecord> + Clone,
+    ) -> Self {
+        Self {
+            file_trust,
+            trusts: list_running_tasks(file_trust, records.clone()),
+            ended_trusts: list_ended_tasks(file_trust, records),
+        }
     }
 
     /// Fails unless an aggregator with these settings starts, and takes the uploads of every task.
@@ -52,13 +59,14 @@ impl<'a> TaskDemand<'a> {
             let specs = Vec::from_iter(trust.task.list_recent_versions());
             compute_recorded_guarantee(&plan, &budget, trust, &specs)
         };
+        let cache_bytes = compute_max_cache_bytes(&plan, &self.ended_trusts);
         match (self.trusts.iter().map(compute_current))
             .collect::<Result<Vec<_>>>()?
             .as_slice()
         {
             // The node's own plan holds the uploads of an only task.
-            [only] if only.reserved_bytes == 0 => Ok(()),
-            guarantees => budget.check_guarantees(guarantees, 0),
+            [only] if only.reserved_bytes == 0 && cache_bytes == 0 => Ok(()),
+            guarantees => budget.check_guarantees(guarantees, cache_bytes),
         }
     }
 
@@ -87,7 +95,6 @@ impl NodeContext {
     pub fn check_capacity(&self, planned: &Trust) -> Result<()> {
         let loaded = self.task_records.borrow().clone();
         let records = || loaded.iter().flat_map(|loaded| loaded.records.values());
-        let derive_trust = |record: &TaskRecord| record.derive_trust(&self.settings.trust).ok();
         let trusts = list_running_tasks(&self.settings.trust, records());
         let compute_current = |trust: &Trust| {
             self.compute_guarantee(trust, &Vec::from_iter(trust.task.list_recent_versions()))
@@ -107,11 +114,8 @@ impl NodeContext {
         if budget.compute_share(&next, 0) <= budget.compute_share(&current, 0) {
             return Ok(());
         }
-        let largest_ended = (records().filter(|record| record.has_ended))
-            .max_by_key(|record| record.latest_definition().spec.dimension);
-        let cache_bytes = (largest_ended.and_then(derive_trust)).map_or(0, |trust| {
-            self.plan_task(&trust, &[&trust.task]).compute_cache_bytes()
-        });
+        let ended_trusts = list_ended_tasks(&self.settings.trust, records());
+        let cache_bytes = compute_max_cache_bytes(&self.memory_budget, &ended_trusts);
         budget.check_guarantees(&next, cache_bytes)
     }
 
@@ -137,6 +141,26 @@ fn list_running_tasks<'a>(
     trusts
 }
 
+/// Omits the first task, which never becomes read-only.
+fn list_ended_tasks<'a>(
+    file_trust: &Trust,
+    records: impl Iterator<Item = &'a TaskRecord>,
+) -> Vec<Trust> {
+    (records.filter(|record| record.has_ended && !record.is_first_task()))
+        .filter_map(|record| record.derive_trust(file_trust).ok())
+        .collect()
+}
+
+/// Returns the most that a read of one of `ended_trusts` reserves. That need not follow the dimension, since the
+/// models of an evaluation task are larger than its updates.
+fn compute_max_cache_bytes(node_plan: &MemoryBudget, ended_trusts: &[Trust]) -> u64 {
+    let compute_bytes = |trust: &Trust| {
+        let specs = Vec::from_iter(trust.task.list_recent_versions());
+        plan_task(node_plan, trust, &specs).compute_cache_bytes()
+    };
+    ended_trusts.iter().map(compute_bytes).max().unwrap_or(0)
+}
+
 fn plan_task(node_plan: &MemoryBudget, trust: &Trust, specs: &[&Task]) -> MemoryBudget {
     let has_models = trust.has_models == Some(true);
     match trust.task.definition() {
@@ -160,4 +184,47 @@ fn compute_recorded_guarantee(
         share,
         reserved_bytes: plan_task(node_plan, trust, specs).compute_min_reservation(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{Digest, SigningKey, ValueType};
+
+    use super::*;
+    use crate::INITIAL_MAX_CONNECTIONS;
+
+    #[test]
+    fn a_sufficient_budget_holds_the_largest_cache_of_the_ended_tasks() {
+        let fixture = Fixture::new(1_000);
+        let build_record = |index, name, dimension| TaskRecord {
+            log_position: (0, index),
+            versions: vec![fixture.define_task(index, name, |spec| {
+                (spec.dimension, spec.value_type) = (dimension, ValueType::Integers);
+                spec.schema_digest = Some(Digest([1; 32]));
+                spec.trainer_keys = vec![SigningKey::generate().public_key()];
+            })],
+            round_settings: Fixture::ROUND_SETTINGS,
+            last_round: None,
+            has_ended: true,
+            last_outcome: None,
+            first_retained_round: None,
+        };
+        let evaluation = build_record(1, "evaluation", 8);
+        let plain = build_record(2, "plain", 1_000);
+        let staging = StagingConfig {
+            memory_bytes: None,
+            resident_bytes: None,
+            spill_bytes: 0,
+            spill_directory: Default::default(),
+        };
+        let find_budget = |records: &[&TaskRecord]| {
+            TaskDemand::new(&fixture.trust, records.iter().copied())
+                .find_sufficient_budget(INITIAL_MAX_CONNECTIONS, &staging)
+                .unwrap()
+        };
+        let expected_bytes = find_budget(&[&evaluation]);
+        assert!(expected_bytes > find_budget(&[&plain]));
+        assert_eq!(find_budget(&[&evaluation, &plain]), expected_bytes);
+    }
 }
