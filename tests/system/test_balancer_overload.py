@@ -1,4 +1,4 @@
-"""Counts the TLS handshakes that the shipped HAProxy starts, since their queue sustains an overload."""
+"""Counts what the shipped HAProxy starts: TLS handshakes, whose queue sustains an overload, and requests."""
 
 import csv
 import http.client
@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import onesum
 import pytest
 
-from deployment import DIMENSION, TIMEOUT_SECONDS, Deployment, wait_until
+from deployment import DIMENSION, TIMEOUT_SECONDS, Deployment, PromiseViolation, wait_until
 from proxies import start_haproxy
 
 # The limits of deploy/haproxy.cfg, for one thread that has finished few handshakes, as one that is short of CPU.
@@ -140,3 +140,33 @@ def test_requests_share_connections_to_the_aggregators_while_many_devices_wait(
         connection.request("GET", "/v2/tasks/unknown/rounds/current")
         connection.getresponse().read()
     assert balancer.fetch_counter("BACKEND", "reuse") > DEVICE_COUNT / 2
+
+
+@pytest.mark.known_issue(
+    "Behind a load balancer, a retry can return to an aggregator that passes its checks but cannot store the "
+    "task's uploads. With three aggregators, up to one device in 60 then needs over 45 s for its receipt.",
+    "Stop the aggregator whose status gives a task an `unready_reason`.",
+)
+def test_the_next_route_of_an_upload_reaches_another_aggregator(
+    balancer: Balancer, has_trigger: bool
+) -> None:
+    connection = http.client.HTTPSConnection(
+        *balancer.address, timeout=TIMEOUT_SECONDS, context=balancer.context
+    )
+    balancer.stack.callback(connection.close)
+    names = balancer.deployment.list_names("aggregator")
+
+    def find_aggregator(device_index: int, route: int) -> str:
+        earlier_counts = {name: balancer.fetch_counter(name, "stot") for name in names}
+        path = f"/v2/tasks/unknown/rounds/1/updates/{device_index}"
+        connection.request("GET", path, headers={"Onesum-Route": str(route)})
+        connection.getresponse().read()
+        return max(
+            names, key=lambda name: balancer.fetch_counter(name, "stot") - earlier_counts[name]
+        )
+
+    for device_index in range(40):
+        first_name = find_aggregator(device_index, 1)
+        assert find_aggregator(device_index, 1) == first_name
+        if has_trigger and find_aggregator(device_index, 2) == first_name:
+            raise PromiseViolation(f"both routes of device {device_index} reach one aggregator")
