@@ -71,10 +71,10 @@ With three quarters it took 128 in the second 5 s. That share also recovered, wi
 
 **Cost.**
 
-- An idle thread closes the part of a burst that exceeds 32 connections, instead of 128. Those devices retry after 0.1 s.
+- An idle thread closes the part of a burst that exceeds 32 connections, instead of 128. Those devices retry after 0.1 s. On slow links, [their calls can fail](haproxy-fails-burst-on-slow-links.md).
 - A rate grows only while the fastest devices need under 0.75 s for a handshake. If all need 1 s, a thread should take 32 connections a second, instead of 128. With faster devices, it no longer has a highest rate.
 - An aggregator that drops packets counts towards the second bound until its check fails. So for some seconds, a thread that sends it more requests than that refuses others too.
-  With one of three paused at 135 phones a second, the new bound refused none.
+  With one of three paused at 135 phones a second, the new bound refused none. With zones, [it does](haproxy-fails-phones-of-hung-zone.md).
 - A saturated balancer closes about eight connections for each that it takes. That was about 2% of its time here, and is more where handshakes are cheaper.
 
 **Rejected.**

@@ -84,14 +84,15 @@ def balancer(create_deployment: Callable[..., Deployment]) -> Iterator[Balancer]
         yield Balancer(create_deployment("--aggregators", 3, "--tls").start_service(), stack)
 
 
-def test_a_burst_of_connections_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+def count_started_handshakes(balancer: Balancer, connection_count: int) -> tuple[int, float]:
+    """Opens the connections at once, and finishes no handshake. Also returns the seconds until the last reply."""
     client_hello = ssl.MemoryBIO()
     with suppress(ssl.SSLWantReadError):
         session = balancer.context.wrap_bio(ssl.MemoryBIO(), client_hello, False, "127.0.0.1")
         session.do_handshake()
     message, sockets = client_hello.read(), []
     with balancer.pause_process():
-        for _ in range(DEVICE_COUNT):
+        for _ in range(connection_count):
             connection = socket.create_connection(balancer.address, TIMEOUT_SECONDS)
             sockets.append(balancer.stack.enter_context(connection))
             connection.sendall(message)
@@ -100,28 +101,34 @@ def test_a_burst_of_connections_starts_a_bounded_number_of_handshakes(balancer: 
     for connection in sockets:
         with suppress(ConnectionResetError):
             handshake_count += len(connection.recv(1))
-    second_count = time.monotonic() - started_at + 2
+    return handshake_count, time.monotonic() - started_at
+
+
+def test_a_burst_of_connections_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+    handshake_count, seconds = count_started_handshakes(balancer, DEVICE_COUNT)
+    second_count = seconds + 2
     limit = MAX_DEVICE_HANDSHAKE_COUNT + MIN_CONNECTIONS_PER_SECOND * second_count
     assert 0 < handshake_count <= limit
     # None of those handshakes ever finishes.
     balancer.submit_update()
 
 
-def test_a_burst_of_requests_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+def count_forwarded_requests(
+    balancer: Balancer, request_count: int, paused_names: list[str]
+) -> tuple[int, int]:
+    """Sends the requests at once. Also returns the number of HAProxy's seconds that they may fall into."""
     connections = balancer.open_connections()
-    aggregators = [
-        balancer.deployment.processes[name] for name in balancer.deployment.list_names("aggregator")
-    ]
+    aggregators = [balancer.deployment.processes[name] for name in paused_names]
     time.sleep(RATE_MEMORY_SECONDS)
     first_second = int(time.time())
     try:
         with balancer.pause_process():
-            for connection in connections:
+            for connection in connections[:request_count]:
                 connection.request("GET", "/v2/tasks/unknown/rounds/current")
             for aggregator in aggregators:
                 aggregator.send_signal(signal.SIGSTOP)
         wait_until(
-            lambda: balancer.fetch_counter("FRONTEND", "req_tot") >= DEVICE_COUNT,
+            lambda: balancer.fetch_counter("FRONTEND", "req_tot") >= request_count,
             "HAProxy has read every request",
         )
         forwarded_count = balancer.fetch_counter("BACKEND", "stot")
@@ -129,6 +136,12 @@ def test_a_burst_of_requests_starts_a_bounded_number_of_handshakes(balancer: Bal
     finally:
         for aggregator in aggregators:
             aggregator.send_signal(signal.SIGCONT)
+    return forwarded_count, second_count
+
+
+def test_a_burst_of_requests_starts_a_bounded_number_of_handshakes(balancer: Balancer) -> None:
+    names = balancer.deployment.list_names("aggregator")
+    forwarded_count, second_count = count_forwarded_requests(balancer, DEVICE_COUNT, names)
     assert forwarded_count <= MAX_CONNECTING_COUNT * second_count
     balancer.submit_update()
 
@@ -170,3 +183,31 @@ def test_the_next_route_of_an_upload_reaches_another_aggregator(
         assert find_aggregator(device_index, 1) == first_name
         if has_trigger and find_aggregator(device_index, 2) == first_name:
             raise PromiseViolation(f"both routes of device {device_index} reach one aggregator")
+
+
+@pytest.mark.known_issue(
+    "An idle thread of the shipped HAProxy starts only 32 handshakes of a burst. If 1,000 devices connect at once, "
+    "and all have a round trip of 0.6 s, up to half of their calls fail after `retry_timeout`.",
+    "Spread the devices' starts, raise `retry_timeout`, or give HAProxy more threads, each with a core.",
+)
+def test_an_idle_balancer_takes_a_burst_of_slow_handshakes(
+    balancer: Balancer, has_trigger: bool
+) -> None:
+    connection_count = DEVICE_COUNT if has_trigger else MAX_DEVICE_HANDSHAKE_COUNT // 2
+    handshake_count, _ = count_started_handshakes(balancer, connection_count)
+    if handshake_count < connection_count:
+        raise PromiseViolation(
+            f"HAProxy started {handshake_count} of {connection_count} handshakes"
+        )
+
+
+@pytest.mark.known_issue(
+    "Until a hung aggregator fails its checks, the requests that wait for it can make the shipped HAProxy refuse "
+    "others. With one aggregator in each zone, up to 3% of the calls in those 10 s fail after `retry_timeout`.",
+    "Give devices the URL of each zone's balancer, or raise `retry_timeout`.",
+)
+def test_a_hung_aggregator_causes_no_refusals(balancer: Balancer, has_trigger: bool) -> None:
+    request_count = DEVICE_COUNT if has_trigger else MAX_CONNECTING_COUNT // 2
+    forwarded_count, _ = count_forwarded_requests(balancer, request_count, ["aggregator-1"])
+    if forwarded_count < request_count:
+        raise PromiseViolation(f"HAProxy forwarded {forwarded_count} of {request_count} requests")
