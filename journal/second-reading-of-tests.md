@@ -70,6 +70,28 @@ Another model, which wrote none of them, read the first reader's own four edits,
 
 The other changes in that range only add tests. Two of those are expected failures, each with a row in the README.
 
+## A reading of the changes after ce71973d
+
+A third model, which wrote none of them, read every later change of a test or a simulation script. **None hides a fault of the product.** It ran no test and no mutation.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation's loss of disks, for seed 4008125 (e22bcec8) | Waits 30 s longer for each round that the script has closed in a retired task with an unfinished round | A longer timeout, sound: a close gives its remaining time to the next round, so no correct service could meet the earlier one. Every other step and the random draws are the same |
+| A dense change of 1e-4 in `rounding_error.rs` | Must move the weights within four rounds instead of one | Weaker, as the product is: the earlier assertion is now an expected failure, which the README lists. In return, the expected failure for unchanged rows passes |
+| `links.rs` (580fdac5) | Waits until no call refers to a replica, instead of stopping the replicas before their wipe | As strict: the same loss and assertions |
+| `test_balancer_overload.py` | Bounds of 32 instead of 128 and 64, after 2.5 s without handshakes | Stricter for a thread without recent handshakes. No test checks that the bounds grow with the rate |
+| `test_task_history.py` | A change without a history deletes that history, instead of using a copy of the key | As strict: the recovery has the same files. A new test requires that a copy is refused |
+| The expected failure for a copy of the authority's key | Replaced by that test | As strict: the copy changes nothing without the directory, and its change with the directory survives a recovery |
+| The expected failure for a backup without a page | Requires a report of the loss | As strict as for a lost result: the command succeeds and names the round, and fails while a store that may have the page is silent |
+| The expected failure for a change after an abort | Passes | Stricter: it also requires the mean, and a refusal after the sum. A narrower expected failure remains |
+| The manual's device sends no zero update | Round 1 is published instead of aborted | As strict: an abort now frees the change, and round 2 must still be empty |
+| A round's duration in `test_submit.py` (2f38f80a) | Has a cluster of its own | As strict: the same assertion |
+| A cached member list of an expired result | A model's file has expired too | As strict: a real aggregator expires both together |
+| `CrashingLink` in `crashes.rs` | Every call to the log except a read is a crash point | Stricter |
+| The admission, transport, privacy and lineage tests, and `run_change` | Shared setup, or a parameter with the earlier value as its default | The same workloads and assertions |
+
+The other changes only add tests. `test_a_hung_aggregator_causes_no_refusals` shows the bound on waiting requests, which its burst would probably also reach without the hung aggregator.
+
 ## Not checked
 
 - The first reader saw the parts of each change that remove a line. It saw a change that only adds lines, such as a wait, only from 476ec9ef on, or where a row names it.

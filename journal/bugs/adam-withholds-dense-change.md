@@ -10,7 +10,7 @@
 
 **Still open:** such a change is applied in every second round at best. One mean [cannot tell it from the error](../rounding-error-under-adam.md#what-no-rule-can-do) of other updates, and applying that moved every untouched weight.
 
-The tester then measured the progress, as a share of NumPy's on exact means:
+The same model-run test then measured the progress, as a share of NumPy's on exact means:
 
 | Change, in actual errors | When such a mean was applied whole | Now |
 |--:|--:|--:|

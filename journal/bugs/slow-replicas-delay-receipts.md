@@ -16,8 +16,8 @@ The `overload` profile was then changed to half of that slowdown, which weakened
 Sending an upload's two queries at once left four seeds failing. A lowest limit of 8 or 16 queries was no better than 4.
 With the first four fixes the first 29 seeds passed, but 4 of 41 with a lying replica did not. Two failed with five. More slots for queries that had waited 1.25 s made all four fail; two thirds of the rate left one.
 
-**Still open.** Of the 292 `overload` seeds below 13,500, two fail: 4995 with 3.23 s, and 11253 with 3.26 s. In the first, one replica lied, and other nodes then cut the loaded node's share from 18 to 7 queries a second.
-The second was not examined. Admission cannot withdraw what it has admitted. The expected failure is `the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas`.
+**Open at that time.** Of the 292 `overload` seeds below 13,500, two fail: 4995 with 3.23 s, and 11253 with 3.26 s. In the first, one replica lied, and other nodes then cut the loaded node's share from 18 to 7 queries a second.
+The second was not examined. Admission cannot withdraw what it has admitted. `the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas` was the expected failure, and passes since 39b788b3. [One case](saturated-replicas-delay-receipts.md) is still open.
 
 **Cost.** While the others have queues, a hung replica delays a query by 1.5 s instead of 0.25 s. A backlog that is already late shares the replicas with later uploads.
 A node whose own CPU is saturated may also refuse more than before.

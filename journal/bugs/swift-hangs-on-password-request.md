@@ -1,6 +1,6 @@
 # On Linux, a Swift phone hung after status 401
 
-**Found by.** A model-run test of the apps, as a lead.
+**Found by.** A model-run test of the apps, which noted it as a suspicion.
 
 **Symptom.** A URL answered 401 with `WWW-Authenticate: Basic`, as a password-protected proxy does. The job never ended, and no timeout applied. A 401 without that header, or with `Bearer`, was reported.
 

@@ -1,6 +1,6 @@
 # A round was published with a page of commitments on one store
 
-**Found by.** A model's reading of `store_pages`, confirmed by a test of the aggregator. No release had the bug.
+**Found by.** A model's reading of `store_pages`, confirmed by a test of the aggregator, and a model-run test on real processes with two full disks. No release had the bug.
 
 **Symptom.** A write of a page reached one of three stores before it failed or its leader crashed. The round was then published, and its batch files deleted. Until the next repair, the loss of that one store would have failed every audit of the round.
 
