@@ -1,11 +1,11 @@
 # One lost round stopped all of a phone's later checks
 
-**Found by.** A model-run test of the apps, with the Kotlin job on real processes.
+**Found by.** A model-run test with a Kotlin job and the shipped cache.
 
-**Symptom.** A phone had the outcome of a round, from a cache or from before the disaster, and a recovery from a backup then lost that round. The job kept uploading, but reported `UNAVAILABLE` in every run and checked no later round.
+**Symptom.** A phone got the outcome of a round from the cache, after a recovery from a backup had lost that round. Its job reported a failure in every run, and checked no later round.
 
-**Cause.** `round_in_gap` for a proof, a row or a member list stayed an invalid reply, which defers every check. A round in a gap never expires.
+**Cause.** `round_in_gap` for a proof, a row or a member list was an invalid reply, as [in the Rust client](cached-lost-outcome-fails-audit.md). That defers the job's checks, which always begin with the lowest round.
 
-**Fix.** The binding compares that code with the chain for every file, so the job skips the round. The other clients had [the same omission](cached-lost-outcome-fails-audit.md).
+**Fix.** The phone verifies the gap, and reports the result as lost. The job then skips that round.
 
-**Test.** `a_cached_outcome_of_a_lost_round_ends_its_download` in the mobile binding.
+**Test.** `a_cached_outcome_of_a_lost_round_ends_its_download`.

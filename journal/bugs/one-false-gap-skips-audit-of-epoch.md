@@ -1,11 +1,11 @@
-# One aggregator's false gap made an audit skip published rounds
+# One aggregator's false gap made an audit skip restored rounds
 
-**Found by.** A model-run test of [the fix for a cache as `--url`](cache-as-url-stops-audit-at-lost-round.md), which caused it. No release had the bug.
+**Found by.** A model-run test of the fix for [a cached outcome of a lost round](cached-lost-outcome-fails-audit.md), on b394880d. No release had the bug.
 
-**Symptom.** A later backup had restored the rounds of a recovery's gap. One aggregator answered `round_in_gap` for a member list, and the honest one `overloaded`. In 2 of 6 audits, the command skipped the rest of the gap and exited with 0.
+**Symptom.** A backup had restored rounds inside a gap. One URL answered `round_in_gap` for a member list, and the other was overloaded. `onesum audit` skipped the rest of the gap, and succeeded.
 
-**Cause.** The client took the code of the first URL, in its random order, for that of all.
+**Cause.** The client and the trainer tested the code of the first URL's failure.
 
-**Fix.** Every URL must give `round_in_gap`. The trainer had its own copy of the rule, and now uses the client's.
+**Fix.** While the outcome is served, every URL must give that code. The trainer uses the client's rule.
 
-**Test.** `one_url_s_gap_for_a_file_does_not_outweigh_another_url_s_outage` in the client's tests.
+**Test.** `one_url_s_gap_for_a_file_does_not_outweigh_another_url_s_outage`.
