@@ -495,3 +495,36 @@ def test_an_aggregator_refuses_a_device_whose_revocation_only_a_silent_survivor_
     deployment.wait_until_ready()
     deployment.create_client().submit(device, [1] * DIMENSION)
     raise PromiseViolation("the revoked device has a receipt")
+
+
+def recover_raised_retention(deployment, task, recovery_count):
+    """Returns the task's `retained_rounds`, whose raise to 100 only two surviving replicas have marked."""
+    deployment.create_task("german")
+    deployment.run_admin("backup", deployment.backup)
+    deployment.stop_nodes("enclave-0")
+    deployment.run_admin("configure", "--task", task, "--retained-rounds", 100)
+    deployment.stop_nodes()
+    deployment.erase_data("enclave-0", "enclave-1")
+    deployment.start_nodes("enclave")
+    deployment.lose_storage()
+    deployment.run_admin("restore", deployment.backup)
+    for _ in range(recovery_count):
+        deployment.run("recover", deployment.directory, "--force")
+    deployment.restore_ledger(deployment.backup)
+    deployment.start_service()
+    return deployment.fetch_json(f"catalogue/{task}")["round_settings"]["retained_rounds"]
+
+
+def test_a_repeated_recovery_keeps_the_first_task_s_marked_retention(start_deployment):
+    deployment = start_deployment("--retained-rounds", 3)
+    assert recover_raised_retention(deployment, "default", 2) == 100
+
+
+@pytest.mark.known_issue(
+    "If the ledger has lost a `configure`, a second `recover` before the next `restore` can forget it, although surviving replicas have recorded it. Only the `retained_rounds` of `default` is kept. Another task can then expire its results early.",
+    "Repeat each `configure` since the backup before you start the aggregators.",
+)
+def test_a_repeated_recovery_keeps_a_created_task_s_marked_retention(start_deployment, has_trigger):
+    deployment = start_deployment("--retained-rounds", 3)
+    if recover_raised_retention(deployment, "german", 1 + has_trigger) != 100:
+        raise PromiseViolation("retained_rounds has its earlier value")

@@ -117,11 +117,35 @@ impl Admin {
         Ok(history.restore_records(self.get_ledger(), schemas).await?)
     }
 
+    /// Returns `later_map`, or else the ledger's map, with the first task's `retained_rounds` from the marks of
+    /// `inspection`, if they have a higher value under no earlier map. Otherwise it returns `later_map` unchanged.
+    ///
+    /// Each attempt at a recovery raises the map's version, so after the second no mark shows such a setting as lost.
+    pub async fn raise_marked_retention(
+        &self,
+        inspection: &ReplicaInspection,
+        later_map: Option<ClusterMap>,
+    ) -> Result<Option<ClusterMap>> {
+        let mut map = later_map.clone().unwrap_or(self.read_map().await?);
+        let keys = self.read_trust().await?.list_known_receipt_keys();
+        let marked_count = (inspection.list_records())
+            .filter_map(|(_, records)| records.ledger_mark.as_ref()?.verify(&keys).ok())
+            .filter_map(|mark| LedgerSummary::decode(&mark.content).ok()?.task)
+            .filter(|marked| marked.map_version >= map.version)
+            .map(|marked| marked.settings.retained_rounds)
+            .max();
+        let Some(count) = marked_count.filter(|&count| count > map.task.retained_rounds) else {
+            return Ok(later_map);
+        };
+        map.task.retained_rounds = count;
+        Ok(Some(map))
+    }
+
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a
     /// new cluster id and this ledger, so each store fails every request until it is adopted. Running
     /// aggregators restart the task. Every round without an outcome is dropped once the replicas have signed.
     ///
-    /// `later_map` is the result of [`Self::find_later_map`].
+    /// `later_map` is the result of [`Self::find_later_map`], or of [`Self::raise_marked_retention`].
     pub async fn begin_recovery(
         &self,
         request: &LinkRequest,
@@ -137,7 +161,7 @@ impl Admin {
             {
                 return Err(AdminError::OutdatedRequest);
             }
-            let latest = (later_map.filter(|later| later.version > head.map.value.version))
+            let latest = (later_map.filter(|later| later.version >= head.map.value.version))
                 .unwrap_or(&head.map.value);
             let map = ClusterMap {
                 cluster_id: derive_cluster_id(proposal.digest()),

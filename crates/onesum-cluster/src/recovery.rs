@@ -171,7 +171,7 @@ impl Deployment {
         let open_local = |address: &_| self.open_own_volume(access, address).ok().flatten();
         let lost_ids = &options.lost_store_ids;
         let search = admin.find_later_map(inspection, absent_indexes, lost_ids, &open_local);
-        let later_map = search.await?;
+        let later_map = (admin.raise_marked_retention(inspection, search.await?)).await?;
         let search = admin.read_stored_states(
             inspection,
             absent_indexes,
