@@ -2,6 +2,7 @@
 
 import csv
 import http.client
+import os
 import signal
 import socket
 import ssl
@@ -127,6 +128,7 @@ def count_forwarded_requests(
                 connection.request("GET", "/v2/tasks/unknown/rounds/current")
             for aggregator in aggregators:
                 aggregator.send_signal(signal.SIGSTOP)
+                os.waitpid(aggregator.pid, os.WUNTRACED)
         wait_until(
             lambda: balancer.fetch_counter("FRONTEND", "req_tot") >= request_count,
             "HAProxy has read every request",

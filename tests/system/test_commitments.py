@@ -107,7 +107,7 @@ def test_an_audit_skips_expired_rounds_if_its_only_url_is_a_cache(create_deploym
     "Audit with `--wait`, and treat `commitments_added: false` for a recent round as a failure.",
 )
 def test_aborted_rounds_do_not_expire_the_commitments(create_deployment, has_trigger):
-    deployment = create_deployment().start_service()
+    deployment = create_deployment("--aggregators", 1).start_service()
     round_number = deployment.publish_round().round_number
     for _ in range(20 if has_trigger else 2):
         deployment.abort_round()

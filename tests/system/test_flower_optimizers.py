@@ -13,7 +13,7 @@ from flwr.supercore.run import Run
 from flwr.supercore.task_identity import TaskIdentity
 from onesum.flower import OnesumStrategy
 
-from deployment import PromiseViolation
+from deployment import PromiseViolation, wait_until
 
 TENSORS = {"embedding": np.zeros((40, 100), np.float32)}
 
@@ -41,7 +41,9 @@ def test_fedadam_keeps_the_rows_that_no_node_has_changed(
     def run_nodes(messages):
         if not messages:
             return []
-        digest = client.fetch_schedule().model_digests[1]
+        digest = wait_until(
+            lambda: client.fetch_schedule().model_digests.get(1), "round 1 has a model"
+        )
 
         def submit_change(device):
             update = schema.encode(change, weight=1, device=device, model=digest)
