@@ -17,8 +17,8 @@ impl FaultInjector<'_> {
     /// `snapshot` applies only to [`DiskLoss::Ledger`].
     pub async fn lose_disks(&self, loss: DiskLoss, snapshot: Option<StorageSnapshot>) {
         trace::add_count(format!("faults: lose {loss} with several tasks"), 1);
+        let indexes = Vec::from_iter(0..self.cluster.replicas.len());
         if loss.includes_replicas() {
-            let indexes = Vec::from_iter(0..self.cluster.replicas.len());
             self.wipe_replicas(&indexes, ReplicaDisk::SameHost);
         }
         let (scope, snapshot) = match loss {
@@ -34,6 +34,10 @@ impl FaultInjector<'_> {
             stops_aggregators: loss == DiskLoss::EveryDisk || rand::random(),
         };
         (self.restore_storage(restore, snapshot, Duration::from_secs(1))).await;
+        if loss == DiskLoss::EveryDisk {
+            // A wipe takes no time, so a call that was in flight can have given a replica the state again.
+            self.wipe_replicas(&indexes, ReplicaDisk::SameHost);
+        }
     }
 
     /// Returns once each command of the runbook for `loss` has succeeded, apart from `onesum abort`.
