@@ -72,11 +72,13 @@ The other changes in that range only add tests. Two of those are expected failur
 
 ## A reading of the changes after ce71973d
 
-A third model, which wrote none of them, read every later change of a test or a simulation script. **None hides a fault of the product.** It ran no test and no mutation.
+A third model, which wrote none of them, read every later change of a test or a simulation script. **One no longer reaches a state in which the product fails: that for seed 5009764.** It ran no test and no mutation.
 
 | Test | Change | Verdict |
 |---|---|---|
 | The simulation's loss of disks, for seed 4008125 (e22bcec8) | Waits 30 s longer for each round that the script has closed in a retired task with an unfinished round | A longer timeout, sound: a close gives its remaining time to the next round, so no correct service could meet the earlier one. Every other step and the random draws are the same |
+| The simulation's loss of every disk, for seed 5009764 (e6f5f3c9) | Wipes the replicas again after the aggregators' crash | Weaker: the fault now matches its name, and no check changed. But it omits replicas that have the state and no mark, from which [a recovery can lose a task](bugs/seed-5009764.md) without a public abort |
+| Three new system tests (c630c62e) | Wait for a model or for paused aggregators, or have one aggregator | As strict: each removes a race of the test, and keeps its assertions |
 | A dense change of 1e-4 in `rounding_error.rs` | Must move the weights within four rounds instead of one | Weaker, as the product is: the earlier assertion is now an expected failure, which the README lists. In return, the expected failure for unchanged rows passes |
 | `links.rs` (580fdac5) | Waits until no call refers to a replica, instead of stopping the replicas before their wipe | As strict: the same loss and assertions |
 | `test_balancer_overload.py` | Bounds of 32 instead of 128 and 64, after 2.5 s without handshakes | Stricter for a thread without recent handshakes. No test checks that the bounds grow with the rate |

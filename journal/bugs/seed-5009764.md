@@ -9,6 +9,7 @@ The recovery continued that state. It had a task that a client without a history
 
 **Fix.** The fault wipes the replicas again once the aggregators' calls have ended. No check changed.
 
-**What remains.** A recovery from a state with a reshaped task whose first spec no mark, record, backup or history has still cannot serve that task. Each of the state's sources also holds those specs, and no way to separate them on real processes is known.
+**What remains.** A recovery from a state with a reshaped task whose first spec no mark, record, backup or history has still cannot serve that task. Each of the state's sources normally also holds those specs.
+Real processes might separate them as this seed did: every replica returns empty while the aggregators run, and the ledger and the stores are lost before the next mark. That was not tried, and the simulation no longer reaches it through this fault.
 
 **Test.** The seed itself, which passed with this change.
