@@ -125,6 +125,17 @@ def test_an_interrupted_rebuild_is_repeated(create_deployment, is_permitted):
     deployment.fill_round(1)
 
 
+def erase_all_but_two_replicas(deployment):
+    for host in deployment.host_directories:
+        deployment.stop_host(host)
+    deployment.erase_data("etcd", "store", "enclave-0", "enclave-1")
+    for host in deployment.host_directories:
+        deployment.start_host(host)
+    deployment.run_etcdctl("get", "key")
+    for name in deployment.list_names("store", "enclave"):
+        wait_for_listener(deployment.get_url(name))
+
+
 @pytest.mark.parametrize("is_backup_current", [True, False], ids=["current", "outdated"])
 def test_a_rebuild_continues_beside_replicas_that_mark_a_changed_map(
     create_deployment, is_backup_current
@@ -135,14 +146,7 @@ def test_a_rebuild_continues_beside_replicas_that_mark_a_changed_map(
     deployment.run_admin("backup", deployment.backup)
     if not is_backup_current:
         deployment.run_admin("configure", "--retained-rounds", 777)
-    for host in deployment.host_directories:
-        deployment.stop_host(host)
-    deployment.erase_data("etcd", "store", "enclave-0", "enclave-1")
-    for host in deployment.host_directories:
-        deployment.start_host(host)
-    deployment.run_etcdctl("get", "key")
-    for name in deployment.list_names("store", "enclave"):
-        wait_for_listener(deployment.get_url(name))
+    erase_all_but_two_replicas(deployment)
 
     rebuild_hosts(deployment, [])
     deployment.wait_for_stores(STORE_NAMES)
@@ -161,14 +165,7 @@ def test_a_rebuild_beside_replicas_that_mark_a_later_revocation_names_the_remedy
     deployment.run_admin("configure", "--retained-rounds", 777)
     later_backup = deployment.root / "later-backup"
     deployment.run_admin("backup", later_backup)
-    for host in deployment.host_directories:
-        deployment.stop_host(host)
-    deployment.erase_data("etcd", "store", "enclave-0", "enclave-1")
-    for host in deployment.host_directories:
-        deployment.start_host(host)
-    deployment.run_etcdctl("get", "key")
-    for name in deployment.list_names("store", "enclave"):
-        wait_for_listener(deployment.get_url(name))
+    erase_all_but_two_replicas(deployment)
 
     # A repetition accepts no loss either.
     for _ in range(2 - has_later_backup):

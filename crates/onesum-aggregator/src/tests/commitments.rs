@@ -7,6 +7,7 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code};
+use super::lost_checkpoints::start_with_added_members;
 use crate::batches::BatchList;
 use crate::results::MAX_LOADED_OLD_FILES;
 
@@ -90,15 +91,7 @@ async fn the_finalizer_stores_the_pages_that_the_leader_could_not() {
 async fn the_operator_s_abort_publishes_a_round_whose_batch_files_alone_are_unreadable() {
     let cluster = Cluster::new(2);
     let faults = FaultInjector::new();
-    let dependencies = cluster.open_dependencies(&faults);
-    let quorum = dependencies.quorum.clone();
-    let node = cluster.start_node_on(dependencies).await;
-    let phones = cluster.fill_round(&node, 1_000).await;
-    wait_until_async("every replica has added every member", async || {
-        (0..4)
-            .all(|index| (quorum.get_progress(index, ROUND)).is_some_and(|set| set.count == 1_000))
-    })
-    .await;
+    let (node, phones) = start_with_added_members(&cluster, &faults).await;
     let _outage = faults.inject_always(Fault::FailBefore, |call| {
         call.matches(CallKind::GetBlob, "batches/")
     });

@@ -6,8 +6,26 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_until_async;
 
 use super::batches::restart_replicas;
-use super::harness::{Cluster, crash, is_append};
+use super::harness::{Cluster, Phone, TestNode, crash, is_append};
 use super::tasks::{connect_task, create_later_task, wait_for_task};
+
+/// Starts a node with `faults`, and returns once every replica has added the 1,000 members of the first round.
+pub(super) async fn start_with_added_members(
+    cluster: &Cluster,
+    faults: &FaultInjector,
+) -> (TestNode, Vec<Phone>) {
+    let dependencies = cluster.open_dependencies(faults);
+    let quorum = dependencies.quorum.clone();
+    let node = cluster.start_node_on(dependencies).await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    wait_until_async("every replica has added every member", async || {
+        (0..4).all(|index| {
+            (quorum.get_progress(index, RoundNumber::FIRST)).is_some_and(|set| set.count == 1_000)
+        })
+    })
+    .await;
+    (node, phones)
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_whose_checkpoint_is_lost_with_every_store_gives_no_further_receipt() {
@@ -64,16 +82,7 @@ async fn an_idle_process_writes_its_lost_checkpoint_again() {
 async fn a_round_whose_batch_files_are_lost_with_every_store_is_released_from_memory() {
     let cluster = Cluster::new(2);
     let faults = FaultInjector::new();
-    let dependencies = cluster.open_dependencies(&faults);
-    let quorum = dependencies.quorum.clone();
-    let node = cluster.start_node_on(dependencies).await;
-    let phones = cluster.fill_round(&node, 1_000).await;
-    wait_until_async("every replica has added every member", async || {
-        (0..4).all(|index| {
-            (quorum.get_progress(index, RoundNumber::FIRST)).is_some_and(|set| set.count == 1_000)
-        })
-    })
-    .await;
+    let (node, phones) = start_with_added_members(&cluster, &faults).await;
     let outage = faults.inject_always(Fault::FailBefore, |call| {
         call.matches(CallKind::PutBlob, "checkpoints/")
     });

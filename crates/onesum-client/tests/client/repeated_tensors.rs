@@ -428,6 +428,13 @@ async fn tensors_that_a_proxy_refused_join_a_round_after_an_abort() {
 const MODEL: ModelDigest = ModelDigest([1; 32]);
 
 impl Phone {
+    /// Aborts the open round, which is `round`, and gives the device its certificate.
+    async fn abort_and_fetch_outcome(&self, round: RoundNumber) {
+        self.mock.abort_round();
+        let client = (self.mock.build_client(1)).with_device(Arc::new(self.file.clone()));
+        client.fetch_outcome(round, Wait::UntilFinal).await.unwrap();
+    }
+
     /// Returns a phone whose update has a receipt in round 1. Rounds 1 to 4 have [`MODEL`].
     async fn with_saved_update() -> Self {
         let phone = Self::new(0.0);
@@ -467,9 +474,7 @@ async fn tensors_of_an_aborted_round_join_a_named_round_of_another_model_and_no_
     (phone.mock.state.lock().models).insert(RoundNumber(2), other_model);
     assert_eq!(phone.repeat_update(None, other_model).await, Err(1));
     assert_eq!(phone.repeat_update(Some(2), other_model).await, Ok(2));
-    phone.mock.abort_round();
-    let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
-    (client.fetch_outcome(RoundNumber(2), Wait::UntilFinal).await).unwrap();
+    phone.abort_and_fetch_outcome(RoundNumber(2)).await;
     assert_eq!(phone.repeat_update(None, MODEL).await, Err(2));
 }
 
@@ -478,12 +483,7 @@ async fn an_aborted_attempt_still_links_tensors_to_their_values() {
     for are_values_first in [true, false] {
         let phone = Phone::with_saved_update().await;
         let encode_update = |weight| phone.encode_for_model(0.1, weight, Model::Digest(MODEL));
-        phone.mock.abort_round();
-        let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
-        (client
-            .fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal)
-            .await)
-            .unwrap();
+        phone.abort_and_fetch_outcome(RoundNumber::FIRST).await;
         let prepare_update = |round, has_values| {
             let round = (phone.mock.fixture.derive_round(RoundNumber(round))).with_model(MODEL);
             match has_values {
@@ -528,12 +528,7 @@ async fn tensors_without_a_model_stay_in_an_aborted_round() {
     let phone = Phone::new(0.0);
     let submit_update = |round| phone.submit_update(Some(round), phone.encode_update(0.1, 1));
     submit_update(1).await.unwrap();
-    phone.mock.abort_round();
-    let client = (phone.mock.build_client(1)).with_device(Arc::new(phone.file.clone()));
-    (client
-        .fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal)
-        .await)
-        .unwrap();
+    phone.abort_and_fetch_outcome(RoundNumber::FIRST).await;
     let result = submit_update(2).await;
     assert!(
         matches!(result, Err(ClientError::UpdateReused { .. })),
