@@ -90,7 +90,7 @@ A third model, which wrote none of them, read every later change of a test or a 
 | A round's duration in `test_submit.py` (2f38f80a) | Has a cluster of its own | As strict: the same assertion |
 | A cached member list of an expired result | A model's file has expired too | As strict: a real aggregator expires both together |
 | `CrashingLink` in `crashes.rs` | Every call to the log except a read is a crash point | Stricter |
-| The admission, transport, privacy and lineage tests, and `run_change` | Shared setup, or a parameter with the earlier value as its default | The same workloads and assertions |
+| The admission, transport, privacy and lineage tests, those of 9893203c, and `run_change` | Shared setup, or a parameter with the earlier value as its default | The same workloads and assertions |
 
 The other changes only add tests. `test_a_hung_aggregator_causes_no_refusals` shows the bound on waiting requests, which its burst would probably also reach without the hung aggregator.
 
