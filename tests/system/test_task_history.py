@@ -497,12 +497,12 @@ def test_an_aggregator_refuses_a_device_whose_revocation_only_a_silent_survivor_
     raise PromiseViolation("the revoked device has a receipt")
 
 
-def recover_raised_retention(deployment, task, recovery_count):
-    """Returns the task's `retained_rounds`, whose raise to 100 only two surviving replicas have marked."""
+def recover_raised_setting(deployment, task, setting, recovery_count):
+    """Returns the task's `setting`, whose raise to 100 only two surviving replicas have marked."""
     deployment.create_task("german")
     deployment.run_admin("backup", deployment.backup)
     deployment.stop_nodes("enclave-0")
-    deployment.run_admin("configure", "--task", task, "--retained-rounds", 100)
+    deployment.run_admin("configure", "--task", task, "--" + setting.replace("_", "-"), 100)
     deployment.stop_nodes()
     deployment.erase_data("enclave-0", "enclave-1")
     deployment.start_nodes("enclave")
@@ -512,19 +512,27 @@ def recover_raised_retention(deployment, task, recovery_count):
         deployment.run("recover", deployment.directory, "--force")
     deployment.restore_ledger(deployment.backup)
     deployment.start_service()
-    return deployment.fetch_json(f"catalogue/{task}")["round_settings"]["retained_rounds"]
+    return deployment.fetch_json(f"catalogue/{task}")["round_settings"][setting]
 
 
 def test_a_repeated_recovery_keeps_the_first_task_s_marked_retention(start_deployment):
     deployment = start_deployment("--retained-rounds", 3)
-    assert recover_raised_retention(deployment, "default", 2) == 100
+    assert recover_raised_setting(deployment, "default", "retained_rounds", 2) == 100
+
+
+def test_a_repeated_recovery_keeps_a_created_task_s_marked_retention(start_deployment):
+    deployment = start_deployment("--retained-rounds", 3)
+    assert recover_raised_setting(deployment, "german", "retained_rounds", 2) == 100
+    assert deployment.fetch_json("catalogue/default")["round_settings"]["retained_rounds"] == 3
 
 
 @pytest.mark.known_issue(
-    "If the ledger has lost a `configure`, a second `recover` before the next `restore` can forget it, although surviving replicas have recorded it. Only the `retained_rounds` of `default` is kept. Another task can then expire its results early.",
+    "If the ledger has lost a `configure`, a second `recover` before the next `restore` can forget it, although surviving replicas have recorded it. Only a raise of a task's `retained_rounds` is kept.",
     "Repeat each `configure` since the backup before you start the aggregators.",
 )
-def test_a_repeated_recovery_keeps_a_created_task_s_marked_retention(start_deployment, has_trigger):
-    deployment = start_deployment("--retained-rounds", 3)
-    if recover_raised_retention(deployment, "german", 1 + has_trigger) != 100:
-        raise PromiseViolation("retained_rounds has its earlier value")
+def test_a_repeated_recovery_keeps_a_marked_round_duration(start_deployment, has_trigger):
+    if (
+        recover_raised_setting(start_deployment(), "german", "round_seconds", 1 + has_trigger)
+        != 100
+    ):
+        raise PromiseViolation("round_seconds has its earlier value")

@@ -8,13 +8,14 @@ use futures::future::join_all;
 use onesum_protocol::{Digest, Hashable, SignedLink};
 use onesum_quorum::{LinkRequest, VerifiedState};
 use onesum_state::catalogue::{TaskHistory, read_records};
-use onesum_state::ledger::{begins_epoch, compute_epoch_digest};
+use onesum_state::ledger::{begins_epoch, compute_epoch_digest, select_settings};
 use onesum_state::recovery::{LedgerSummary, read_log_state, store_log_state};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
 use tokio::time::sleep;
 
 use crate::error::{AdminError, Result};
+use crate::marked_settings::convert_settings;
 use crate::stores::derive_id;
 use crate::verified_ledger::MAX_ATTEMPT_COUNT;
 use crate::{Admin, ReplicaInspection};
@@ -117,7 +118,7 @@ impl Admin {
         Ok(history.restore_records(self.get_ledger(), schemas).await?)
     }
 
-    /// Returns `later_map`, or else the ledger's map, with the first task's `retained_rounds` from the marks of
+    /// Returns `later_map`, or else the ledger's map, with each task's `retained_rounds` from the marks of
     /// `inspection`, if they have a higher value under no earlier map. Otherwise it returns `later_map` unchanged.
     ///
     /// Each attempt at a recovery raises the map's version, so after the second no mark shows such a setting as lost.
@@ -128,17 +129,31 @@ impl Admin {
     ) -> Result<Option<ClusterMap>> {
         let mut map = later_map.clone().unwrap_or(self.read_map().await?);
         let keys = self.read_trust().await?.list_known_receipt_keys();
-        let marked_count = (inspection.list_records())
-            .filter_map(|(_, records)| records.ledger_mark.as_ref()?.verify(&keys).ok())
+        let marked_tasks = (inspection.list_records())
+            .flat_map(|(_, one)| one.ledger_mark.iter().chain(&one.other_ledger_marks))
+            .filter_map(|mark| mark.verify(&keys).ok())
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok()?.task)
-            .filter(|marked| marked.map_version >= map.version)
-            .map(|marked| marked.settings.retained_rounds)
-            .max();
-        let Some(count) = marked_count.filter(|&count| count > map.task.retained_rounds) else {
-            return Ok(later_map);
-        };
-        map.task.retained_rounds = count;
-        Ok(Some(map))
+            .filter(|marked| marked.map_version >= map.version);
+        let (state, mut is_raised) = (inspection.find_latest_state(), false);
+        for marked in Vec::from_iter(marked_tasks) {
+            let count = marked.settings.retained_rounds;
+            let Some(definition) = marked.first_definition else {
+                is_raised |= count > map.task.retained_rounds;
+                map.task.retained_rounds = map.task.retained_rounds.max(count);
+                continue;
+            };
+            let task_id = definition.compute_id();
+            let plan = state.and_then(|state| state.state().tasks.get(&task_id)?.plan.as_ref());
+            let Some(plan) = plan else {
+                continue;
+            };
+            let mut settings = select_settings(&map, task_id, Some(plan.round_settings));
+            if count > settings.retained_rounds {
+                (settings.retained_rounds, is_raised) = (count, true);
+                (map.created_tasks).insert(task_id.0.0, convert_settings(settings));
+            }
+        }
+        Ok(if is_raised { Some(map) } else { later_map })
     }
 
     /// Moves the ledger to the epoch of `request`, and returns its map. The same transaction gives the map a

@@ -21,6 +21,8 @@ pub struct ReplicaRecords {
     pub measurement: Digest,
     /// Its ledger mark, whose signature the caller must verify.
     pub ledger_mark: Option<Signed<LedgerMark>>,
+    /// Its ledger marks of the other tasks, whose signatures the caller must verify.
+    pub other_ledger_marks: Vec<Signed<LedgerMark>>,
     /// The last outcome in that state.
     pub last_outcome: Option<Certificate<Outcome>>,
 }
@@ -55,6 +57,7 @@ impl Quorum {
             state,
             trust,
             ledger_mark: ledger_marks.remove(&self.0.task_id),
+            other_ledger_marks: ledger_marks.into_values().collect(),
         })
     }
 }
