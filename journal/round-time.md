@@ -162,6 +162,34 @@ The next table has b01cd30a's first run of each load, seeds 70402 and 70401.
 and the upload format fixes most of what remains: [the hash and the passes over memory](ingest-kernels.md#what-stands-in-the-way), and [the AES and the curve](weighted-link-check.md#what-stands-in-the-way).
 The small tasks are 2.5 times their limit, which assumes 16 uploads in a batch and a commit. Ten uploads a second fill no such batch within the latency target.
 
+## One host, after the fixes
+
+The full-size figures of b01cd30a predate the commitments for audits, a checksum and other fixes. So cfa5e4ac (release 0.5.0) and 2f38f80a alternated on one virtual machine with 32 vCPUs of AMD EPYC, without AVX-512. cfa5e4ac ran first in each pair, and there was no warm-up.
+The command was `benchmarks/round/one-host scenarios/full-size.toml SEED OUTPUT` after `make build`, with seeds 90401 to 90403 and a limit of 20,000 open files. The two commits have the same scenario, and both ran with the scripts of 2f38f80a.
+Each cell has the runs in order. All six passed, with exact sums and a verdict for every phone that stayed. The small tasks were not run again, so their figures remain b01cd30a's.
+
+| | cfa5e4ac | 2f38f80a | Target |
+|---|--:|--:|--:|
+| Server CPU per update, ms | 74.5; 63.8; 55.0 | 55.1; 54.4; 53.2 | |
+| Its ratio in each pair | | 0.74; **0.85**; **0.97** | 0.75 |
+| Of that: aggregators | 38.3; 28.5; 24.8 | 26.6; 26.4; 25.6 | |
+| Replicas and launchers | 31.4; 31.1; 26.8 | 24.7; 24.2; 24.0 | |
+| Stores | 2.22; 1.91; 1.53 | 1.76; 1.75; 1.70 | |
+| etcd | 2.55; 2.36; 1.96 | 2.08; 2.09; 1.96 | |
+| A replica's peak memory, MB | 42.4; 42.3; 39.5 | 37.6; 36.8; 36.3 | 52 |
+| Members | 27,608; 27,675; 27,763 | 27,667; 27,674; 27,766 | |
+| On time with a receipt, % | **99.81**; 100.00; 100.00 | 100.00; 100.00; 100.00 | 99.9 |
+| Refusals for overload | 16,452; 368; 0 | 0; 0; 0 | |
+| Receipt p99, s | **4.15**; **2.01**; 1.37 | 1.35; 1.34; 1.34 | 1.5 |
+| Deadline to result, s | **0.56**; **0.57**; 0.49 | **0.59**; 0.50; **0.54** | 0.5 |
+| The generator's CPU per member, ms | 98; 94; 81 | 66; 65; 63 | |
+| The generator's lag, p99, s | 1.5; 0.4; 0.1 | 0.1; 0.1; 0.1 | |
+| Idle share of the cores, % | 11; 15; 27 | 36; 36; 38 | |
+| The vCPUs' wait for their host's CPUs, s | 44.6; 12.2; 2.3 | 3.8; 6.1; 2.4 | |
+
+**What that says.** The ratio of the medians is 0.85, which misses its target and is uncertain. The cost of cfa5e4ac fell with the wait for the host, and the only pair with equal waits gave 0.97. The host measured that wait over each whole run, of 341 to 388 s. The guest reported no stolen time.
+The median of 2f38f80a lies within the range of b01cd30a on another machine, so these runs show no cost of the fixes. Storing the commitments took 0.06 to 0.09 s of each finalization.
+
 ## Overload on one host
 
 The three reproductions ran at once on separate cores of such a machine, once for each build. They stop before their rounds close, so they check no sum. Their controls were not run.
