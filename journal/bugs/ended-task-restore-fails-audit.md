@@ -9,3 +9,5 @@
 **Workaround.** Pass `--without-commitments`.
 
 **Not tried.** Expiring an ended task's pages by the last certificate that the service has.
+
+**Test.** `test_an_audit_of_an_ended_task_passes_after_a_restore` is an expected failure.

@@ -9,3 +9,5 @@
 **Workaround.** Stop those reads for over 60 s, which ends their runtimes, or raise `memory_budget_bytes`.
 
 **Not tried.** `apply_records` could stop every read-only runtime but the latest while the staging budget is overcommitted.
+
+**Test.** `test_reads_of_ended_tasks_leave_staging_slots_after_creations` is an expected failure.
