@@ -9,3 +9,5 @@
 **Workaround.** Pass the cache as a download URL, or remove the dead URL.
 
 **Not tried.** A majority of the URLs, as for other claims of absence. The fix stays, since the earlier bug gave a wrong answer.
+
+**Test.** `test_a_lost_round_with_a_cached_outcome_is_reported_while_a_url_is_down` in tests/system/test_trainer_kills.py, an expected failure, shows it for `onesum result`.

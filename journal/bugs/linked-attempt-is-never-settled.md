@@ -9,3 +9,5 @@
 **Workaround.** Check round 2 with the device, or train again.
 
 **Not tried.** Following the links in `find_rerun_attempt` too.
+
+**Test.** `test_a_change_is_accepted_with_another_weight_after_its_rounds_were_aborted` in tests/system/test_repeated_changes.py, an expected failure.

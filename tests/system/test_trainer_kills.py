@@ -3,6 +3,8 @@
 import itertools
 import json
 import shutil
+import socket
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +15,16 @@ from urllib.error import HTTPError
 
 import numpy as np
 import onesum
+import pytest
 
-from deployment import MEMBER_COUNT, empty_directory, wait_until
+from deployment import (
+    BINARY,
+    MEMBER_COUNT,
+    TIMEOUT_SECONDS,
+    PromiseViolation,
+    empty_directory,
+    wait_until,
+)
 
 TASK = "de"
 FIRST_RECOVERED_ROUND = 1_000_000_001
@@ -271,3 +281,42 @@ def test_a_trainer_passes_a_lost_round_whose_outcome_is_cached(create_deployment
         rebuild_from_backup(deployment)
         step = next(create_trainer().iterate_steps())
     assert (step.round_number, step.abort_reason) == (1, "round_in_gap")
+
+
+@pytest.mark.known_issue(
+    "If a cache among a client's URLs has only the outcome of a round that a recovery lost, "
+    "`onesum result` and a trainer fail at that round while another of the URLs is down.",
+    "Pass the cache as a download URL, or remove the URL that is down.",
+)
+def test_a_lost_round_with_a_cached_outcome_is_reported_while_a_url_is_down(
+    create_deployment, has_trigger
+):
+    """The trigger adds a third URL, which refuses connections."""
+    deployment = create_deployment("--aggregators", 1).start_service()
+    save_backup(deployment)
+    deployment.publish_round()
+    with serve_outcomes(deployment) as cache_url, socket.socket() as bound_socket:
+        next(onesum.Client(deployment.trust_path, [cache_url]).follow_outcomes(1))
+        rebuild_from_backup(deployment)
+        wait_until(
+            lambda: deployment.fetch_final_code("rounds/1/sum") == "round_in_gap",
+            "round 1 is in a gap",
+        )
+        bound_socket.bind(("127.0.0.1", 0))
+        urls = [cache_url, *deployment.urls]
+        if has_trigger:
+            urls.append(f"http://127.0.0.1:{bound_socket.getsockname()[1]}")
+        command = [BINARY, "result", "1", "--trust", deployment.trust_path, "--retry-seconds=3"]
+        command += [f"--output={deployment.root / 'bundle'}", *(f"--url={url}" for url in urls)]
+
+        def run_command():
+            """Returns False if the aggregator answered with its retryable error for a store that is down."""
+            result = subprocess.run(
+                command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+            )
+            return "no store that answers" not in result.stderr and result
+
+        result = wait_until(run_command, "the aggregator's stores answer")
+    if result.returncode == 1 and "is in the gap of a recovery" in result.stderr:
+        raise PromiseViolation(f"`onesum result` did not accept the gap: {result.stderr}")
+    assert result.returncode == 3, result.stderr
