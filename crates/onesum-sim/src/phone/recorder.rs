@@ -3,6 +3,7 @@
 //! An exchange is recorded exactly once, however it ends: with a reply, an error or a cancellation.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,8 @@ pub struct Recorder {
     pub(crate) device_id: DeviceId,
     /// The finished exchanges, in the order of completion.
     pub exchanges: Mutex<Vec<Exchange>>,
+    /// The highest offset that any upload has reached, also an unfinished one.
+    max_sent_offset: AtomicU64,
 }
 
 impl Recorder {
@@ -48,6 +51,7 @@ impl Recorder {
             round,
             device_id,
             exchanges: Mutex::default(),
+            max_sent_offset: AtomicU64::default(),
         })
     }
 
@@ -98,10 +102,8 @@ impl Recorder {
     /// Whether `request` has only the last byte of a body whose other bytes the phone has not sent.
     pub(super) fn is_admission_probe<B>(&self, request: &http::Request<B>) -> bool {
         let offset = read_offset(request) as u64;
-        let reaches_offset = |exchange: &Exchange| matches!(exchange.request, Request::Upload(sent) if sent.offset + sent.sent_bytes >= offset);
-        offset > 0
-            && read_header(request, CONTENT_LENGTH) == 1
-            && !self.exchanges.lock().iter().any(reaches_offset)
+        read_header(request, CONTENT_LENGTH) == 1
+            && self.max_sent_offset.load(Ordering::Relaxed) < offset
     }
 
     fn begin_exchange(
@@ -116,12 +118,13 @@ impl Recorder {
                 offset,
                 ..UploadProgress::default()
             }));
-            let (observed, clock) = (progress.clone(), self.clock);
+            let (observed, clock, recorder) = (progress.clone(), self.clock, self.clone());
             let count_chunk = move |chunk: &Bytes| {
                 let mut progress = observed.lock();
                 progress.sent_bytes += chunk.len() as u64;
-                progress.last_byte =
-                    (offset + progress.sent_bytes == upload_size).then(|| clock.read());
+                let sent_offset = offset + progress.sent_bytes;
+                (recorder.max_sent_offset).fetch_max(sent_offset, Ordering::Relaxed);
+                progress.last_byte = (sent_offset == upload_size).then(|| clock.read());
             };
             *request.body_mut() = Some(body.inspect_ok(count_chunk).boxed());
             progress
