@@ -6,16 +6,20 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 
 - [abandon-replaces-migrated-task](abandon-replaces-migrated-task.md): Abandoning the rounds of a restored ledger replaced the task
 - [abandoned-reshape-wedges-trainer](abandoned-reshape-wedges-trainer.md): A reshape that never had a sum stopped the trainer at the next one
+- [abort-discards-sum-for-unreadable-batch-file](abort-discards-sum-for-unreadable-batch-file.md): `onesum abort` discarded a finished sum whose commitments were unreadable
 - [abort-follows-one-read-error](abort-follows-one-read-error.md): After `abort`, one read error aborted a readable round
 - [abort-remedy-names-no-task](abort-remedy-names-no-task.md): The remedy for lost checkpoints named no task
-- [aborted-round-stalls-deterministic-fleet](aborted-round-stalls-deterministic-fleet.md): One aborted round stalls a fleet with deterministic training (open)
+- [aborted-round-stalls-deterministic-fleet](aborted-round-stalls-deterministic-fleet.md): One aborted round stalled a fleet with deterministic training
+- [aborted-rounds-expire-commitments](aborted-rounds-expire-commitments.md): Open: a hostile aggregator can expire a round's commitments by aborting 20 rounds
 - [absent-replica-blocks-recover](absent-replica-blocks-recover.md): The absent replica's disk blocked a recovery
 - [accepted-reshape-stops-service](accepted-reshape-stops-service.md): An accepted reshape stopped the service
 - [accepted-task-waits-for-shrunk-task](accepted-task-waits-for-shrunk-task.md): After two reshapes, a created task had no memory
 - [adam-drops-rare-word](adam-drops-rare-word.md): FedAdam withheld a rare word's change that exceeded the rounding error
 - [adam-freezes-dense-tensor](adam-freezes-dense-tensor.md): FedAdam never moved a dense tensor whose change was near the rounding error
+- [adam-moves-float16-rows](adam-moves-float16-rows.md): FedAdam moved the untouched rows of a float16 model
 - [adam-moves-rows-with-small-updates](adam-moves-rows-with-small-updates.md): FedAdam moved untouched rows if the updates were small
 - [adam-moves-untyped-words](adam-moves-untyped-words.md): FedAdam moved the rows of words that no device had typed
+- [adam-withholds-dense-change](adam-withholds-dense-change.md): FedAdam withheld a dense change of twice the rounding error
 - [adaptive-clip-norm-collapses](adaptive-clip-norm-collapses.md): Adaptive clipping drove the clip norm to zero
 - [adaptive-norm-jumps-after-upgrade](adaptive-norm-jumps-after-upgrade.md): The changelog's reshape for adaptive clipping multiplied the noise
 - [add-store-overwrites-live-store](add-store-overwrites-live-store.md): `add-store` replaced a live store in the ledger
@@ -36,6 +40,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [backup-before-budget-spends-without-limit](backup-before-budget-spends-without-limit.md): A backup from before the budget spent without limit
 - [backup-keeps-stale-store-changes](backup-keeps-stale-store-changes.md): A backup's stale store changes stopped a healthy task
 - [backup-merges-forked-retention](backup-merges-forked-retention.md): `backup` kept the retention boundary of a forked epoch
+- [backup-misses-lost-commitments](backup-misses-lost-commitments.md): `backup` said nothing of a round without its commitments
 - [backup-numbers-directories-by-index](backup-numbers-directories-by-index.md): `restore` refused its own backup after the list of directories was edited
 - [backup-of-lost-ledger-hides-certificates](backup-of-lost-ledger-hides-certificates.md): A backup of a lost ledger hid backed-up certificates
 - [backup-omits-model-of-slow-store](backup-omits-model-of-slow-store.md): `backup` omitted a model that only a slow store had
@@ -56,11 +61,13 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [bundle-replacement](bundle-replacement.md): `result` could delete the old bundle or the working directory
 - [busy-cache-serves-stale-check-in](busy-cache-serves-stale-check-in.md): A newly started cache still served a stale check-in
 - [busy-task-holds-another-under-its-floor](busy-task-holds-another-under-its-floor.md): A busy task held another task at 998 members
+- [cache-as-url-stops-audit-at-lost-round](cache-as-url-stops-audit-at-lost-round.md): With a cache as `--url`, a lost round's outcome still stopped an audit
 - [cache-blocks-fallback](cache-blocks-fallback.md): An unready origin behind a cache stopped check-ins and results
 - [cache-fallback-misses-round](cache-fallback-misses-round.md): With a cache's origin down, devices missed short rounds
 - [cache-serves-stale-check-in](cache-serves-stale-check-in.md): With a silent origin, the sample cache offered a round that had ended
 - [cache-serves-stale-pending](cache-serves-stale-pending.md): The sample cache called an outcome pending for a minute
 - [cache-turns-expiry-into-failed-audit](cache-turns-expiry-into-failed-audit.md): An audit through a cache reported an expired result as withheld commitments
+- [cached-lost-outcome-fails-audit](cached-lost-outcome-fails-audit.md): A cached outcome of a lost round stopped audits and a phone's checks
 - [cached-outcome-wedges-trainer](cached-outcome-wedges-trainer.md): A cached outcome of a lost round stopped the trainer at every start
 - [cached-pending-hangs-audit](cached-pending-hangs-audit.md): A cache's false `outcome_pending` hung an audit
 - [cached-pending-outcome-fails-audit](cached-pending-outcome-fails-audit.md): An audit through a cache failed just after its commitments had expired
@@ -68,6 +75,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [certificate-directory-exposes-authority](certificate-directory-exposes-authority.md): A certificate's directory gave an aggregator the authority's keys
 - [certificate-outside-node-is-not-reloaded](certificate-outside-node-is-not-reloaded.md): A certificate outside the node's directory was never reloaded
 - [chain-cap-halts-log](chain-cap-halts-log.md): The roster change that filled the chain halted every task
+- [check-in-hides-retired-issuer](check-in-hides-retired-issuer.md): A device that only checked in never learned that its issuer was retired
 - [check-in-overwrites-device-file](check-in-overwrites-device-file.md): `check-in --model` replaced the device file
 - [check-in-plans-with-later-spec](check-in-plans-with-later-spec.md): A pending reshape made devices with a reservation miss their round
 - [check-in-wait-ends-after-short-outage](check-in-wait-ends-after-short-outage.md): `check-in --wait --model` failed in a short outage at the download
@@ -103,6 +111,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [dead-cache-costs-submit-its-round](dead-cache-costs-submit-its-round.md): A dead cache made `onesum submit` miss its round
 - [dead-nameserver-fails-commands](dead-nameserver-fails-commands.md): A silent first nameserver still failed the operator's commands
 - [dead-nameserver-stops-service](dead-nameserver-stops-service.md): One silent nameserver stopped the service
+- [dead-url-stops-trainer-at-lost-round](dead-url-stops-trainer-at-lost-round.md): With a cache among its URLs, one dead URL stops a trainer at a lost round (open)
 - [decode-sum-inflates-standard-errors](decode-sum-inflates-standard-errors.md): `decode_sum` inflated standard errors
 - [decoding-ignores-model-clip-norm](decoding-ignores-model-clip-norm.md): Decoding without the model gave a scaled mean
 - [default-precision-moves-untouched-weights](default-precision-moves-untouched-weights.md): The guide's defaults moved weights that no device had changed
@@ -129,6 +138,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [drill-store-halts-live-task](drill-store-halts-live-task.md): One aggregator with a drill's store URL halted the live task
 - [drill-supersedes-starting-aggregators](drill-supersedes-starting-aggregators.md): A drill took the task from aggregators that were still starting
 - [drill-takes-over-task](drill-takes-over-task.md): A restore drill stopped the live task
+- [dropout-never-frees-phone-change](dropout-never-frees-phone-change.md): A phone that dropped out of an aborted round never sent its change again
 - [dropped-task-check-denies-published-round](dropped-task-check-denies-published-round.md): `check` called a dropped task's published round aborted
 - [earlier-backup-hides-lost-revocation](earlier-backup-hides-lost-revocation.md): A backup from before a recovery hid the loss of a later revocation
 - [earlier-build-runs-after-migrate](earlier-build-runs-after-migrate.md): Aggregators of commit 650c5a4 ran on a migrated ledger
@@ -148,6 +158,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [ended-first-task-blocks-repair](ended-first-task-blocks-repair.md): After the first task's end, a joined replica was repairing for good
 - [ended-task-forgets-expiry](ended-task-forgets-expiry.md): An ended task reported its expired results as lost
 - [ended-task-keeps-its-name](ended-task-keeps-its-name.md): The name of an ended task was refused for some seconds
+- [ended-task-read-starves-intake](ended-task-read-starves-intake.md): One read of an ended evaluation task left the running tasks one staging slot
+- [ended-task-restore-fails-audit](ended-task-restore-fails-audit.md): After a restore, audits of an ended task's last rounds in the backup fail (open)
 - [ended-tasks-evict-each-other](ended-tasks-evict-each-other.md): Readers of two ended tasks stopped each other's runtimes
 - [enlarged-archive-blocks-restore](enlarged-archive-blocks-restore.md): An enlarged archive blocked the restore
 - [enrolment-client-ignores-policy](enrolment-client-ignores-policy.md): Enrolment accepted a retired authority and a revoked certificate
@@ -172,6 +184,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [false-rollback-after-growth](false-rollback-after-growth.md): Devices reported a rollback after a growth and a roster change
 - [first-round-migration-orphans-backup](first-round-migration-orphans-backup.md): A backup of 0.1.0 was refused after a migration in round 1
 - [flower-adam-fails-on-frozen-tail](flower-adam-fails-on-frozen-tail.md): Flower's FedAdam failed on a list whose last tensor was frozen
+- [flower-adam-moves-untouched-weights](flower-adam-moves-untouched-weights.md): Flower's legacy FedAdam moves weights that no node changed (open)
 - [flower-alters-frozen-tensors](flower-alters-frozen-tensors.md): Flower changed tensors that the schema lacks
 - [flower-example-count-metric-drops-update](flower-example-count-metric-drops-update.md): A metric named `num_examples` failed every Flower node
 - [flower-exit-reveals-failure](flower-exit-reveals-failure.md): `sys.exit` in training kept a node out of a round with noise
@@ -210,6 +223,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [format-displaces-only-archive-store](format-displaces-only-archive-store.md): `set-store --format` put an empty disk in place of the only copy of all results
 - [former-hosts-publish-twice](former-hosts-publish-twice.md): Replicas that returned to their former hosts published again
 - [fourth-delegation-blocks-retirement](fourth-delegation-blocks-retirement.md): A refused `delegate-enrolment` blocked itself and `--retire`
+- [freed-change-reaches-two-sums](freed-change-reaches-two-sums.md): After an abort, one change could reach two sums
 - [frozen-list-keeps-wide-types](frozen-list-keeps-wide-types.md): A Flower list with a frozen tensor kept the widened types
 - [full-budget-hides-ended-task](full-budget-hides-ended-task.md): New tasks made an ended task's results unavailable
 - [full-chain-leaves-new-replica](full-chain-leaves-new-replica.md): `replace-replica` on a full chain wrote and started a node before it refused
@@ -225,7 +239,9 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [growth-outage-uses-up-round](growth-outage-uses-up-round.md): After a growth to six, an outage of two replicas aborted rounds
 - [growth-oversizes-batches](growth-oversizes-batches.md): After `add-replicas`, full batches exceeded the replicas' request limit
 - [halt-is-lost-with-ledger](halt-is-lost-with-ledger.md): A ledger restore removed a halt
-- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stayed at zero after an outage (reduced, and still open)
+- [haproxy-fails-burst-on-slow-links](haproxy-fails-burst-on-slow-links.md): An idle HAProxy fails a burst of devices on slow links (open)
+- [haproxy-fails-phones-of-hung-zone](haproxy-fails-phones-of-hung-zone.md): With zones, a hung aggregator makes HAProxy fail some calls (open)
+- [haproxy-stays-down-after-overload](haproxy-stays-down-after-overload.md): Behind HAProxy, intake stayed at zero after an outage
 - [hedge-lets-one-reply-end-audit](hedge-lets-one-reply-end-audit.md): Hedge lets one reply end audit
 - [hedge-returns-to-untrusted-key](hedge-returns-to-untrusted-key.md): Hedge returns to untrusted key
 - [high-latency-shrinks-batches](high-latency-shrinks-batches.md): High latency to etcd limited a node to about 8 receipts a second
@@ -248,6 +264,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [interrupted-backup-fails-restore](interrupted-backup-fails-restore.md): An interrupted backup made `restore` fail
 - [interrupted-follower-skips-round](interrupted-follower-skips-round.md): A signal made a Python follower skip a round
 - [interrupted-owner-rotation-locks-out-owners](interrupted-owner-rotation-locks-out-owners.md): An interrupted rotation of the owner keys locked out every later command
+- [interrupted-prune-fails-restore](interrupted-prune-fails-restore.md): An interrupted `backup --prune` made `restore` fail
 - [interrupted-replace-host-keeps-lost-certificates](interrupted-replace-host-keeps-lost-certificates.md): An interrupted `replace-host` could not be repeated, and the policy kept the lost certificates
 - [interrupted-tls-rotation-cannot-be-repeated](interrupted-tls-rotation-cannot-be-repeated.md): An interrupted TLS rotation on one host could not be repeated
 - [invalid-url-key-gives-400](invalid-url-key-gives-400.md): A wrong URL key with `%ff` in the path got 400 instead of 404
@@ -273,6 +290,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [kubernetes-migration-cannot-update-replicas](kubernetes-migration-cannot-update-replicas.md): Under Kubernetes, a migration could not update the replicas
 - [lagging-node-hides-fork](lagging-node-hides-fork.md): A device uploaded to a fork whose announcement had no outcome
 - [lagging-reply-reports-rollback](lagging-reply-reports-rollback.md): An honest aggregator that lost its ledger was reported as rolled back
+- [late-call-refills-wiped-replica](late-call-refills-wiped-replica.md): A test's crashed node refilled a wiped replica
 - [late-restore-loses-results](late-restore-loses-results.md): A backup that was restored after the activation lost its results
 - [late-store-is-refused-after-recovery](late-store-is-refused-after-recovery.md): After a recovery on a new ledger, a store that started late was refused
 - [late-verification-is-not-witnessed](late-verification-is-not-witnessed.md): A round that was verified after its epoch had ended was not witnessed
@@ -281,6 +299,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [later-backup-loses-retention](later-backup-loses-retention.md): A later backup kept the retention of an earlier one
 - [later-backup-loses-revocation](later-backup-loses-revocation.md): A refused backup made the restore of a later one lose a revocation
 - [ledger-of-another-ratchet](ledger-of-another-ratchet.md): A ledger of another ratchet refused every upload
+- [linked-attempt-is-never-settled](linked-attempt-is-never-settled.md): A change can stay refused although all its rounds were aborted (open)
 - [long-chain-blocks-recovery](long-chain-blocks-recovery.md): `onesum recover` failed at 70% of the chain's limit
 - [long-polls-block-downloads](long-polls-block-downloads.md): Long polls could keep out every download
 - [long-runs-are-stale](long-runs-are-stale.md): The long runs predate the code that they vouch for (open)
@@ -297,6 +316,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [lost-ledger-forgets-largest-retention](lost-ledger-forgets-largest-retention.md): A new ledger lacked the largest `retained_rounds`
 - [lost-only-store-blocks-removals](lost-only-store-blocks-removals.md): A failed removal of the only store blocked every later one
 - [lost-result-stays-retryable](lost-result-stays-retryable.md): A lost result answered "retry" without end
+- [lost-round-blocks-phone-checks](lost-round-blocks-phone-checks.md): One lost round stopped all of a phone's later checks
 - [lost-round-hides-lost-receipts](lost-round-hides-lost-receipts.md): A round that was marked as lost hid lost receipts
 - [lost-schema-is-not-reported](lost-schema-is-not-reported.md): A schema that was lost with the stores was neither reported nor replaceable
 - [lost-store-change-goes-unnoticed](lost-store-change-goes-unnoticed.md): A snapshot still undid a store's move
@@ -354,12 +374,14 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [old-trust-file-is-summed](old-trust-file-is-summed.md): A device with an old trust file was told that it failed, and was summed
 - [one-aggregator-ends-audit](one-aggregator-ends-audit.md): One aggregator's `task_retired` ended an audit with success
 - [one-device-skews-weighted-mean](one-device-skews-weighted-mean.md): One device skews a mean whose typical weights are far below `max_weight` (open)
+- [one-false-gap-skips-audit-of-epoch](one-false-gap-skips-audit-of-epoch.md): One aggregator's false gap made an audit skip restored rounds
 - [one-line-trust-text-leaks-url-key](one-line-trust-text-leaks-url-key.md): An error quoted a trust file's text that had lost its line breaks
 - [one-path-names-two-directories](one-path-names-two-directories.md): One path named two directories
 - [one-pending-reply-ends-audit](one-pending-reply-ends-audit.md): One false `outcome_pending` ended an audit
 - [one-receipt-key-stops-failover](one-receipt-key-stops-failover.md): One aggregator with an untrusted receipt key stopped a client
 - [one-replica-reveals-all](one-replica-reveals-all.md): One replica's secrets expose all later updates, and no certificate can be revoked (fixed later)
 - [one-weight-scales-mean](one-weight-scales-mean.md): One weight scales a mean by up to 73% (open)
+- [open-ended-tasks-starve-intake](open-ended-tasks-starve-intake.md): A creation beside several ended tasks that are being read leaves each running task one staging slot (open)
 - [orphan-checkpoint-skips-mount-wait](orphan-checkpoint-skips-mount-wait.md): An uncommitted checkpoint made a late mount abort a round at once
 - [other-metrics-get-first-receipt](other-metrics-get-first-receipt.md): An update with other metrics got the first update's receipt
 - [other-stores-become-ready](other-stores-become-ready.md): An aggregator with more or fewer stores became ready
@@ -384,17 +406,20 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [permit-hides-delegated-keys](permit-hides-delegated-keys.md): `permit` did not show the enrolment servers' keys
 - [phone-doubles-retry-after](phone-doubles-retry-after.md): A phone could wait twice `Retry-After`
 - [phone-drops-unchecked-receipt](phone-drops-unchecked-receipt.md): A phone's job deleted an unchecked receipt, and reported nothing
+- [phone-enrolment-ignores-other-urls](phone-enrolment-ignores-other-urls.md): A phone ended its enrolment at the first URL that refused it
 - [phone-keeps-dropped-reshape](phone-keeps-dropped-reshape.md): A phone never recovered from a reshape that a recovery had dropped
 - [phone-repeats-request-for-chain](phone-repeats-request-for-chain.md): One reply made a phone request the chain without end
 - [phone-reports-false-check-failure](phone-reports-false-check-failure.md): A phone reported `CheckFailed` for a correct round
 - [pickled-client-needs-network](pickled-client-needs-network.md): Unpickling a created task's client needed the network
 - [planned-duration-applies-late](planned-duration-applies-late.md): A round announced the task's duration although its model had a shorter one
 - [power-loss-empties-node-files](power-loss-empties-node-files.md): A power loss during a command emptied node files
+- [power-loss-hides-round-from-privacy-report](power-loss-hides-round-from-privacy-report.md): A power loss of the trainer's host hid a round from the privacy report
 - [power-loss-stalls-flower-run](power-loss-stalls-flower-run.md): A power loss stalled a Flower run until an operator confirmed
 - [power-loss-stalls-live-fleet](power-loss-stalls-live-fleet.md): A power loss left results waiting for an operator
 - [power-loss-stalls-waiting-devices](power-loss-stalls-waiting-devices.md): A power loss stalled a fleet that followed the Python manual
 - [preemption-aborts-honest-round](preemption-aborts-honest-round.md): The preemption of slow uploads aborted a round of honest devices
 - [prepared-again-is-reported-unsaved](prepared-again-is-reported-unsaved.md): `upload` called a summed update "not saved"
+- [privacy-report-gives-separation-0](privacy-report-gives-separation-0.md): After a recovery from a backup, the privacy report gave a separation of 0
 - [privacy-report-omits-published-rounds](privacy-report-omits-published-rounds.md): The privacy report omitted a stopped trainer's last rounds
 - [privacy-report-overstates-separation](privacy-report-overstates-separation.md): The privacy report counted a recovery's gap as separation
 - [proxy-refusal-uses-up-update](proxy-refusal-uses-up-update.md): A proxy's refusal used up an update
@@ -416,10 +441,13 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [rebuild-cannot-be-repeated](rebuild-cannot-be-repeated.md): An interrupted `recover --backup` could not be repeated
 - [rebuild-formats-removed-store](rebuild-formats-removed-store.md): `recover --backup` failed once a store had been removed
 - [rebuild-formats-store-removed-later](rebuild-formats-store-removed-later.md): `recover --backup` had no way past a store that the backup did not show as removed
+- [rebuild-misses-sole-survivor-s-revocation](rebuild-misses-sole-survivor-s-revocation.md): After a recovery, a quorum can miss the only surviving mark (open for aggregators)
+- [rebuild-names-wrong-remedy](rebuild-names-wrong-remedy.md): A rebuild that lacked a revocation asked for the restore that it had just made
 - [rebuild-stalls-on-released-host-backups](rebuild-stalls-on-released-host-backups.md): A rebuild stalled on host backups from before the migration
 - [receipt-key-retirement-impossible](receipt-key-retirement-impossible.md): No receipt key could be retired after about 800 tasks
 - [receipts-after-all-stores-lost](receipts-after-all-stores-lost.md): A round that could not be published went on signing receipts
 - [recent-disk-copy-aborts-round](recent-disk-copy-aborts-round.md): Stores on recent copies of their disks get the open round aborted (fixed later)
+- [recorder-misses-last-byte](recorder-misses-last-byte.md): The simulator reported a member that had not sent its last byte
 - [recover-advice-aborts-published-round](recover-advice-aborts-published-round.md): A forced recovery forked from the replicas' epoch
 - [recover-as-root-breaks-etcd](recover-as-root-breaks-etcd.md): After `recover` as root, etcd crashed at each start
 - [recover-as-root-breaks-sqlite](recover-as-root-breaks-sqlite.md): `recover` as root created a ledger that no aggregator could write
@@ -439,6 +467,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [recovery-drops-task-changes](recovery-drops-task-changes.md): A recovery revived a retired task and lowered a raised floor
 - [recovery-hides-fork](recovery-hides-fork.md): A recovery hid a second outcome from the device that had seen the first
 - [recovery-hides-revocation-of-retired-key](recovery-hides-revocation-of-retired-key.md): A retired key and a recovery hid a lost revocation
+- [recovery-leaves-task-without-record](recovery-leaves-task-without-record.md): A recovery kept a reshaped task in the log, but dropped its first spec
 - [recovery-omits-delegate-without-asking](recovery-omits-delegate-without-asking.md): A recovery undid a delegate's changes without asking for its history
 - [recovery-omits-unstartable-replicas](recovery-omits-unstartable-replicas.md): A recovery loses the last certificate if no stopped replica can start (fixed later)
 - [recovery-overtakes-trainer-schedule](recovery-overtakes-trainer-schedule.md): A recovery between two requests stopped the trainer
@@ -469,6 +498,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [repeated-assignment-is-refused](repeated-assignment-is-refused.md): A repeated model assignment was refused although it had taken effect
 - [repeated-enrolment-sums-update-twice](repeated-enrolment-sums-update-twice.md): A second enrolment put one update into a sum twice
 - [repeated-migration-publishes-twice](repeated-migration-publishes-twice.md): A second migration permitted a second ratchet
+- [repeated-recovery-lowers-retention](repeated-recovery-lowers-retention.md): A repeated recovery forgets the settings that surviving replicas have marked (fixed for a raised retention)
 - [repeated-removal-hides-lost-store](repeated-removal-hides-lost-store.md): Repeating `add-store` and `remove-store` without replicas hid a lost store
 - [repeated-replace-host-evicts-member](repeated-replace-host-evicts-member.md): A repeated `replace-host --address` evicted the new etcd member
 - [repeated-replace-host-evicts-stopped-member](repeated-replace-host-evicts-stopped-member.md): A repeated `replace-host` left a stopped host without a working etcd member
@@ -499,6 +529,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restart-swaps-tensor-means](restart-swaps-tensor-means.md): A restarted trainer added each mean to the wrong tensor
 - [restore-accepts-backup-without-task](restore-accepts-backup-without-task.md): `restore` succeeded on a backup that lacked a created task's files
 - [restore-accepts-incomplete-backup](restore-accepts-incomplete-backup.md): `restore` reported rounds that the backup lacked
+- [restore-admits-revoked-device](restore-admits-revoked-device.md): A restore under running aggregators briefly admitted revoked devices
 - [restore-advises-second-recovery](restore-advises-second-recovery.md): `restore` after `recover` advised another `recover`
 - [restore-after-raise-calls-expired-rounds-lost](restore-after-raise-calls-expired-rounds-lost.md): After `retained_rounds` was raised, a lost ledger makes expired rounds look lost (fixed later)
 - [restore-breaks-reshaped-task](restore-breaks-reshaped-task.md): A restore broke a reshaped task, `task list` and `recover`
@@ -511,12 +542,14 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [restore-lets-original-displace-moved-store](restore-lets-original-displace-moved-store.md): After the loss of the ledger, the outdated original displaces a moved store (fixed later)
 - [restore-loses-reinstatement](restore-loses-reinstatement.md): `restore` lost a `revoke --undo`
 - [restore-restarts-at-round-1](restore-restarts-at-round-1.md): A restore succeeded on a deployment that had restarted at round 1
+- [restore-returns-expired-commitments](restore-returns-expired-commitments.md): `restore` gave an ended task expired pages of commitments
 - [restore-revives-old-retention](restore-revives-old-retention.md): `restore` brought back a smaller `retained_rounds`
 - [restore-revives-removed-added-store](restore-revives-removed-added-store.md): `restore` returned the archive to an added store that had been removed
 - [restore-revokes-migrated-reinstatement](restore-revokes-migrated-reinstatement.md): A restore revoked a device that 0.3.0 had reinstated
 - [restore-skips-corrupt-blob](restore-skips-corrupt-blob.md): `backup` and `restore` kept corrupt copies
 - [restore-undoes-refusal](restore-undoes-refusal.md): A restore turned a final refusal into a receipt
 - [restore-with-other-config-ignores-removal](restore-with-other-config-ignores-removal.md): `restore` with another aggregator's config ignored the backup's removal of a store
+- [restore-writes-unmigrated-deployment](restore-writes-unmigrated-deployment.md): `restore` gave a deployment of 0.5.0 a ledger that neither release could recover
 - [restored-etcd-awaits-cluster](restored-etcd-awaits-cluster.md): etcd did not start from backups that followed `replace-host`
 - [restored-phone-cannot-renew-budget](restored-phone-cannot-renew-budget.md): A restored phone could not renew its privacy budget
 - [restored-retention-lapses-at-once](restored-retention-lapses-at-once.md): After a restore of the ledger, the largest `retained_rounds` lapsed at once
@@ -536,6 +569,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [retirement-strands-last-sums](retirement-strands-last-sums.md): A trainer could not apply a retired task's last sums
 - [retry-after-holds-phone-from-healthy-url](retry-after-holds-phone-from-healthy-url.md): One URL's `Retry-After` kept a phone from its healthy URLs
 - [retry-after-passes-deadline](retry-after-passes-deadline.md): `Retry-After` sent devices past the deadline
+- [retry-returns-to-failing-aggregator](retry-returns-to-failing-aggregator.md): Behind a load balancer, a retry can return to the failing aggregator (open)
 - [reverted-replica-keeps-old-watermark](reverted-replica-keeps-old-watermark.md): A reverted replica kept an old watermark after its peers confirmed it
 - [reverted-replicas-do-not-halt](reverted-replicas-do-not-halt.md): A test's revert of the replicas was undone by a call in flight
 - [revocation-count-hides-lost-revocation](revocation-count-hides-lost-revocation.md): Two sets of revoke commands had one count
@@ -559,6 +593,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [schema-raises-pinned-bound](schema-raises-pinned-bound.md): A larger `clip` or `max_weight` raised the first task's bound
 - [scrub-revives-expired-results](scrub-revives-expired-results.md): `repair --scrub` brought expired results back
 - [sealed-round-skips-reboot-wait](sealed-round-skips-reboot-wait.md): A sealed round skipped the wait after a reboot
+- [second-migration-fails-audits](second-migration-fails-audits.md): After a return to 0.5.0, the next migration left its last rounds unauditable
 - [second-recovery-reuses-rounds](second-recovery-reuses-rounds.md): Two recoveries from one copy used the same round numbers
 - [second-recovery-undoes-revocation](second-recovery-undoes-revocation.md): After two recoveries, an earlier `revoke --undo` cancelled a later revocation
 - [second-reshape-wedges-trainer](second-reshape-wedges-trainer.md): A second reshape stopped the trainer for good
@@ -568,6 +603,8 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [second-tls-rotation-locks-out-kotlin](second-tls-rotation-locks-out-kotlin.md): A second TLS rotation locked out Kotlin phones on the JVM
 - [seed-1085](seed-1085.md): Seed 1085: hopeless repairs were repeated at their full size
 - [seed-1190](seed-1190.md): Seed 1190: each abort of an unreadable round waited for one node's second turn
+- [seed-4008125](seed-4008125.md): The simulation timed out on a retired task's last round
+- [seed-5009764](seed-5009764.md): A recovery cannot serve a reshaped task whose first spec is lost (open)
 - [seed-700282](seed-700282.md): The simulation reported that a backup did not bring back an outcome
 - [seed-701905](seed-701905.md): A round got no result with one replica's disk full and another replica cloned
 - [seed-701959](seed-701959.md): Devices failed with `stale_round_keys` while the ledger refused writes
@@ -575,6 +612,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [separate-hosts-copy-after-recovery](separate-hosts-copy-after-recovery.md): On separate hosts, a copy from just after a recovery published again
 - [server-wheel-builds-test-enclave](server-wheel-builds-test-enclave.md): The package onesum-server could not be installed
 - [shared-bucket-loses-updates](shared-bucket-loses-updates.md): One task deleted another's checkpoints
+- [shared-cluster-lengthens-round](shared-cluster-lengthens-round.md): A Python test depended on the files that ran before it
 - [shipped-cache-lacks-catalogue](shipped-cache-lacks-catalogue.md): The shipped cache refused the catalogue and every schema
 - [short-missing-mount-aborts-round](short-missing-mount-aborts-round.md): A mount that was missing between two checks caused the automatic abort
 - [short-outage-collapses-intake](short-outage-collapses-intake.md): A short outage collapsed intake
@@ -586,6 +624,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [simulation-excuses-lost-refusals](simulation-excuses-lost-refusals.md): The simulation excused two of its finds
 - [simulator-close-meets-killed-quorum](simulator-close-meets-killed-quorum.md): A simulation failed when its `close` met a killed quorum
 - [simulator-misses-server-time](simulator-misses-server-time.md): A simulation of a running deployment reported no server time
+- [single-copy-page-is-published](single-copy-page-is-published.md): A round was published with a page of commitments on one store
 - [slow-ledger-link](slow-ledger-link.md): One batch on a slow link to etcd stopped all receipts
 - [slow-link-fails-every-restore](slow-link-fails-every-restore.md): A restore made no progress over a slow link
 - [slow-mount-restarts-aggregators](slow-mount-restarts-aggregators.md): One slow store directory put every aggregator in a restart loop
@@ -612,11 +651,15 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [stale-aggregator-signs-void-batch](stale-aggregator-signs-void-batch.md): A reconnecting aggregator signed a receipt after `round_full`
 - [stale-disk-marker-aborts-round](stale-disk-marker-aborts-round.md): A node that missed a disk change counted checkpoints on the mount point
 - [stale-empty-ledger-status](stale-empty-ledger-status.md): `recover --backup` was refused for the ledger that it had just restored
+- [stale-enrolment-server-replaces-credential](stale-enrolment-server-replaces-credential.md): A renewal replaced a valid credential with one of a retired key
 - [stale-reinstatement-undoes-revocation](stale-reinstatement-undoes-revocation.md): An earlier `revoke --undo` cancelled a later revocation
+- [stale-replica-hides-stores-from-recovery](stale-replica-hides-stores-from-recovery.md): One stale replica made a recovery ignore the stores
 - [stale-url-ends-trainer-in-outage](stale-url-ends-trainer-in-outage.md): One stale URL turned an outage into an error that ended the trainer
 - [stale-url-hides-new-epoch](stale-url-hides-new-epoch.md): In a recovered task, one bad URL ended a trainer at its start
+- [stall-after-growth-delays-receipts](stall-after-growth-delays-receipts.md): After a stall of rounds from before a growth, receipts come up to a minute late (open)
 - [stalled-finalizer-keeps-duty](stalled-finalizer-keeps-duty.md): A stalled finalizer kept its duty
 - [stalled-model-upload-blocks-retry](stalled-model-upload-blocks-retry.md): One silent model upload blocked every publication at its node
+- [stalled-tasks-hold-batch-slots](stalled-tasks-hold-batch-slots.md): Two stalled tasks held the batch slots of a task that had a quorum
 - [stopped-drill-erases-live-ratchet](stopped-drill-erases-live-ratchet.md): A backup with a stopped drill's config erased the live ratchet
 - [store-lost-during-removal-stalls-it](store-lost-during-removal-stalls-it.md): `remove-store` stalled if its store stopped answering during the copy
 - [store-moved-back-cannot-be-replaced](store-moved-back-cannot-be-replaced.md): A store that once had a second name is refused after the replacement of its disk (fixed later)
@@ -627,6 +670,7 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [surviving-replicas-block-rebuild](surviving-replicas-block-rebuild.md): Surviving replicas ended a rebuild in a cycle of remedies
 - [suspects-waits-for-paused-aggregator](suspects-waits-for-paused-aggregator.md): `suspects` took minutes beside a paused aggregator
 - [swift-does-not-compile](swift-does-not-compile.md): The Swift binding did not compile
+- [swift-hangs-on-password-request](swift-hangs-on-password-request.md): On Linux, a Swift phone hung after status 401
 - [swift-sample-forgets-saved-round](swift-sample-forgets-saved-round.md): A Swift phone that was killed while it awaited its result never verified it
 - [sybil-reads-any-update](sybil-reads-any-update.md): An aggregator with 999 credentials reads any one update (open)
 - [systemd-aggregator-cannot-read-manifest](systemd-aggregator-cannot-read-manifest.md): With umask 027, no aggregator started under systemd
@@ -660,10 +704,12 @@ Each file has one bug: how it was found, its cause, and its fix. The open ones a
 - [unready-node-denies-published-model](unready-node-denies-published-model.md): A node on an empty ledger denied a published model
 - [unready-supervisor-skips-maintenance](unready-supervisor-skips-maintenance.md): `onesum up` started no added node until its host was ready
 - [unstable-tests](unstable-tests.md): Unstable tests
+- [unwritable-history-undoes-change](unwritable-history-undoes-change.md): A change succeeded although the history that a recovery relies on lacked it
 - [up-breaks-etcd-replacement](up-breaks-etcd-replacement.md): Under `onesum up`, a replaced etcd member stayed dead
 - [up-exits-on-full-disk](up-exits-on-full-disk.md): `onesum up` stopped a store whose disk was full
 - [up-restarts-removed-store](up-restarts-removed-store.md): `onesum up` restarted a removed store
 - [update-host-never-finishes-in-pod](update-host-never-finishes-in-pod.md): `update-host` could never finish in a pod
+- [update-misses-starting-node](update-misses-starting-node.md): An update did not restart a node that was still starting
 - [update-of-another-schema](update-of-another-schema.md): An update of another schema joined a round
 - [upgrade-renumbers-stores](upgrade-renumbers-stores.md): An upgrade from 0.3.0 renumbered healthy stores
 - [upgraded-enclave-attests-old-binary](upgraded-enclave-attests-old-binary.md): Rounds attested the old binary after an enclave upgrade
