@@ -148,6 +148,7 @@ Read these first. They explain most of the design.
 - [recovery-command](recovery-command.md): `onesum recover` on the cluster map
 - [recovery-from-old-states](recovery-from-old-states.md): What a recovery keeps, and who follows it
 - [release-checks-0-5](release-checks-0-5.md): The checks before release 0.5.0
+- [release-checks-0-6](release-checks-0-6.md): The checks before release 0.6.0
 - [replica-addresses](replica-addresses.md): How aggregators find a new replica
 - [replica-migration](replica-migration.md): Migrating a replica's state
 - [replica-stores](replica-stores.md): Queries beside a replica's disk, and hedges at many aggregators

@@ -11,4 +11,6 @@
 | Seeds 200000..201000, at c51531b | One fails: 200757 waits 3.8 s for a receipt, the [known issue](slow-replicas-delay-receipts.md). |
 | 20,000 new seeds, `faults-cluster.toml` and `faults-soak.toml` | Not run. |
 
+The soak and some thousands of new seeds have since run on [the code of 0.6.0](../release-checks-0-6.md). The larger model checks and the mutations have not.
+
 **Test.** None: this is missing evidence, not a behaviour.
